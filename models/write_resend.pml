@@ -16,7 +16,8 @@
  *
  * With CONTENTION (WriteTimeline, LeaseReservations), one transmission to one leader competes with WRITERS other requests for its
  * document. They arrive and are sequenced at any time, in any order, with a record or as a no-op. Checked instead: the write replaces none that arrived after its
- * abandonment, and it waits for at most two renewals unless its reservation expires.
+ * abandonment, and it waits for at most two renewals unless its reservation expires. The gateway learns the leader's time from a demand
+ * (RenewalDemands), which can arrive before the gateway has read the close of the connection. The model assumes that it has read the close before a periodic renewal.
  *
  * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no
  * later than the gateway's timeout ends.
@@ -36,6 +37,7 @@
  *   ONE_WAIT           a request that has waited for one write replaces the later ones
  *   NO_ARRIVAL_HISTORY a write hides the later arrival of the write before it
  *   NO_NO_OP_HISTORY   a no-op leaves no trace
+ *   NO_SOCKET_POLL     a gateway answers a demand without polling the connection
  *   NO_RESERVATION     a request that is overtaken again only waits again
  */
 #ifndef WRITERS
@@ -245,6 +247,7 @@ byte now, latest_arrival;
 byte gateway_time, renewal_time, confirmed_time, awaited_time;  /* the leader's time that each has learned or needs */
 byte wait_count, reservation_time;
 bool reserved, reservation_expired, has_later_write;
+bool polled, close_read;  /* the gateway has polled the connection since gateway_time; a poll has found it closed */
 
 #define IS_BLOCKED(w) (reserved && writers[w].arrival > reservation_time)
 
@@ -292,8 +295,13 @@ active proctype Contention() {
   :: atomic {
        if
        :: choose(w, WRITERS - 1); advance_writer(w)
-       :: gateway_time = now
-       :: !abandoned -> renewal_time = gateway_time
+       :: gateway_time = now; polled = false
+       :: close_read = abandoned; polled = true
+#ifdef NO_SOCKET_POLL
+       :: !close_read -> renewal_time = gateway_time
+#else
+       :: polled && !close_read -> renewal_time = gateway_time
+#endif
        :: confirmed_time = renewal_time
        :: abandoned = true
        :: reserved -> reserved = false; reservation_expired = true

@@ -17,7 +17,7 @@ The names omit the prefix `tidemark_`.
 | | `channel_retransmitted_frames_total`, `transport_dropped_messages_total` | all | Frames sent again; messages that were discarded. |
 | | `channel_log_bytes`, `channel_subscriptions` | log nodes, relays | The size of the retained channel, and its subscribers. |
 | Writes | `home_leader`, `home_write_rate_limit` | the leader | 1 while it leads; the most writes per second that [flow control](../../docs/writes.md#flow-control) admits. |
-| | `home_write_latency_seconds` | the leader | By `stage`: `sequence` from a request's arrival to its last position, `total` to its response, and `encode` from the end of a batch to its append. |
+| | `home_write_latency_seconds` | the leader | By `stage`: `sequence` from a request's arrival to its last position, `total` to its response, `lease` for the waits for renewals and reservations of a request that has any, and `encode` from the end of a batch to its append. |
 | | `home_applied_seq_no`, `home_store_seq_no` | log nodes | The position that the node has published, and the one that its store shows. |
 | | `home_backfill_documents_total`, `home_store_corruptions_total` | log nodes | Documents read for backfills; corruptions found. |
 | Raft | `raft_leader`, `raft_term` | log nodes | 1 on the leader; the current term. A term that keeps rising means repeated elections. |

@@ -181,16 +181,15 @@ final class HttpExchange {
             socketDelayNanos = Math.max(socketDelayNanos, pauseDetector.readMaxDelayNanos());
         }
         if (received) {
-            long lastByteDelayNanos = mayHaveWaited || access == Access.ADMIN ? readLastByteDelayNanos(pauseDetector) : 0;
+            long lastByteDelayNanos =
+                    mayHaveWaited || access == Access.ADMIN ? readLastByteDelayNanos(pauseDetector) : 0;
             arrival.setNanoTime(System.nanoTime() - Math.max(socketDelayNanos, lastByteDelayNanos));
         }
     }
 
     /** If the kernel does not date the bytes, they count as having waited for the whole of a recent pause. */
     private long readLastByteDelayNanos(PauseDetector pauseDetector) {
-        return Sockets.readTimeSinceReceive(channel)
-                .map(Duration::toNanos)
-                .orElseGet(pauseDetector::readMaxDelayNanos);
+        return Sockets.readTimeSinceReceive(channel).map(Duration::toNanos).orElseGet(pauseDetector::readMaxDelayNanos);
     }
 
     /** Answers a request whose handler has not started. */

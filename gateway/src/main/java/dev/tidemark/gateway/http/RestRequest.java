@@ -226,16 +226,21 @@ public final class RestRequest {
     }
 
     /**
-     * Completes on the I/O thread, and fails if the connection was closed before this call. After a pause of the process, a request and
-     * the close that abandoned it wait in the socket together, and {@link #isDisconnected} is false until the next poll.
+     * Completes on the I/O thread, once {@link #isDisconnected} reflects a close that preceded this call. After a pause of the process, a
+     * request and the close that abandoned it wait in the socket together.
      */
-    public CompletableFuture<Void> confirmConnection() {
+    public CompletableFuture<Void> pollConnection() {
         CompletableFuture<Void> polled = new CompletableFuture<>();
         // Netty polls its sockets between a task and any task that this one schedules.
         channel.eventLoop().execute(() -> {
             var _ = channel.eventLoop().schedule(() -> polled.complete(null), 1, TimeUnit.MILLISECONDS);
         });
-        return polled.thenRun(() -> {
+        return polled;
+    }
+
+    /** As {@link #pollConnection}, but fails if the connection is closed. */
+    public CompletableFuture<Void> confirmConnection() {
+        return pollConnection().thenRun(() -> {
             if (isDisconnected()) {
                 throw ApiException.unavailable("the connection is closed");
             }

@@ -229,6 +229,13 @@ final class WriteForwarder {
             return writes.stream()
                     .allMatch(write -> write.options().authorization().isAwaited());
         }
+
+        @Override
+        public CompletableFuture<Void> pollConnections() {
+            return CompletableFuture.allOf(writes.stream()
+                    .map(write -> write.options().authorization().pollConnections())
+                    .toArray(CompletableFuture<?>[]::new));
+        }
     }
 
     private CompletableFuture<List<WriteResult>> repeatWriteAlone(SingleWrite write, WritePriority priority) {

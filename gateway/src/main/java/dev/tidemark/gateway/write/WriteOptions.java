@@ -7,6 +7,7 @@ import dev.tidemark.protocol.home.WriteAuthorization;
 import dev.tidemark.protocol.home.WritePriority;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,11 @@ record WriteOptions(
         @Override
         public boolean isAwaited() {
             return !request.isDisconnected();
+        }
+
+        @Override
+        public CompletableFuture<Void> pollConnections() {
+            return request.pollConnection();
         }
     }
 

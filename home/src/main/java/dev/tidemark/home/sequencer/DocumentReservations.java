@@ -3,10 +3,8 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.home.sequencer.PendingRequest.Item;
 import dev.tidemark.home.store.DocumentKey;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +16,16 @@ final class DocumentReservations {
     private record Reservation(DocumentKey key, int operationIndex) {}
 
     private final Map<PendingRequest, Reservation> reservationsByOwner = new HashMap<>();
-    private final Map<DocumentKey, Set<PendingRequest>> waitersByKey = new HashMap<>();
+    private final Set<DocumentKey> reservedKeys = new HashSet<>();
 
     /** {@code key} must not be {@link #isReservedByOther}. */
     void reserveDocument(DocumentKey key, Item item) {
         reservationsByOwner.put(item.request(), new Reservation(key, item.index()));
-        waitersByKey.putIfAbsent(key, new LinkedHashSet<>());
+        reservedKeys.add(key);
     }
 
     boolean isReservedByOther(DocumentKey key, PendingRequest request) {
-        return !waitersByKey.isEmpty() && waitersByKey.containsKey(key) && !reservationsByOwner.containsKey(request);
+        return !reservedKeys.isEmpty() && reservedKeys.contains(key) && !reservationsByOwner.containsKey(request);
     }
 
     boolean ownsOtherDocument(@Nullable DocumentKey key, PendingRequest request) {
@@ -35,29 +33,17 @@ final class DocumentReservations {
         return reservation != null && !reservation.key().equals(key);
     }
 
-    void addWaiter(DocumentKey key, PendingRequest request) {
-        Objects.requireNonNull(waitersByKey.get(key)).add(request);
-    }
-
-    boolean isWaiting(DocumentKey key, PendingRequest request) {
-        return waitersByKey.getOrDefault(key, Set.of()).contains(request);
-    }
-
-    void removeWaiter(DocumentKey key, PendingRequest request) {
-        Objects.requireNonNull(waitersByKey.get(key)).remove(request);
-    }
-
     boolean isOwner(PendingRequest request) {
         return reservationsByOwner.containsKey(request);
     }
 
-    /** Ends any reservation of {@code item}, and returns the requests that have waited for it, in order. */
-    List<PendingRequest> releaseDocument(Item item) {
+    /** Ends the reservation of {@code item}, and returns whether it had one. */
+    boolean releaseDocument(Item item) {
         Reservation reservation = reservationsByOwner.isEmpty() ? null : reservationsByOwner.get(item.request());
         if (reservation == null || reservation.operationIndex() != item.index()) {
-            return List.of();
+            return false;
         }
         reservationsByOwner.remove(item.request());
-        return List.copyOf(Objects.requireNonNull(waitersByKey.remove(reservation.key())));
+        return reservedKeys.remove(reservation.key());
     }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,8 @@ final class PendingRequest {
     private volatile SourceChecks sourceChecks = SourceChecks.NONE_RECORDED;
     private @Nullable WriteLease lease;
     private long confirmedNanos = WriteTimeline.NO_ARRIVAL;
-    private boolean waitedForLease;
+    private boolean waitedForRenewal;
+    private @Nullable Long leaseWaitStartNanos;
     private long leaseWaitNanos;
     private boolean timedOut;
     private boolean cancelled;
@@ -217,9 +219,9 @@ final class PendingRequest {
     }
 
     /** Returns whether the request has waited for a renewal before. */
-    boolean recordLeaseWait() {
-        boolean repeated = waitedForLease;
-        waitedForLease = true;
+    boolean recordRenewalWait() {
+        boolean repeated = waitedForRenewal;
+        waitedForRenewal = true;
         return repeated;
     }
 
@@ -228,8 +230,15 @@ final class PendingRequest {
         return leaseWaitNanos;
     }
 
-    void addLeaseWaitNanos(long waitNanos) {
-        leaseWaitNanos += waitNanos;
+    void startLeaseWait(long nowNanos) {
+        leaseWaitStartNanos = nowNanos;
+    }
+
+    void endLeaseWait(long nowNanos) {
+        if (leaseWaitStartNanos != null) {
+            leaseWaitNanos += nowNanos - leaseWaitStartNanos;
+            leaseWaitStartNanos = null;
+        }
     }
 
     boolean hasResult(int index) {
@@ -256,6 +265,10 @@ final class PendingRequest {
 
     boolean isExpired(long nanoTime) {
         return delivery.attempt().isExpired(nanoTime);
+    }
+
+    boolean isOverdue(long nanoTime, Duration queueTimeout) {
+        return isExpired(nanoTime) || nanoTime - arrivalNanos > queueTimeout.toNanos();
     }
 
     /**

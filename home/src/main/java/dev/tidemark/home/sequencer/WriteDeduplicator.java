@@ -3,6 +3,7 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.protocol.home.WriteDelivery;
+import dev.tidemark.protocol.home.WriteLease;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResponse;
 import dev.tidemark.protocol.home.WriteResult;
@@ -44,8 +45,15 @@ public final class WriteDeduplicator {
         if (request.cancelledRequestId() != null) {
             sequencer.cancelRequest(request.cancelledRequestId());
         }
-        if (request.renewal() != null && request.renewal().lease().epochId() == term.epochId()) {
-            sequencer.renewLeases(request.renewal());
+        WriteLease.Renewal renewal = request.renewal();
+        if (renewal != null && renewal.lease().epochId() == term.epochId()) {
+            sequencer.renewLeases(renewal);
+            if (renewal.awaitsDemand()) {
+                return sequencer
+                        .awaitRenewalDemand(renewal.senderId())
+                        .thenApply(numbers -> new WriteResponse(
+                                List.of(), proposer.createTimestamp(), false, numbers.isEmpty() ? null : numbers));
+            }
         }
         WriteDelivery delivery = request.delivery();
         if (delivery == null || delivery.attempt().epochId() != term.epochId()) {

@@ -46,6 +46,20 @@ final class WritePreparer {
         }
     }
 
+    /**
+     * The resolution of an operation against {@code state}.
+     *
+     * @param key null if the resolution does not depend on the document
+     * @param mergedBytes see {@link ParsedWrite#countMergedBytes}
+     * @param onlyIncrements see {@link ParsedWrite#isIncrement}
+     */
+    record ResolvedWrite(
+            @Nullable DocumentKey key,
+            DocumentState state,
+            Resolution resolution,
+            int mergedBytes,
+            boolean onlyIncrements) {}
+
     private static final PreparedWrite DEFERRED_WRITE = new PreparedWrite(new Resolution.Deferred());
 
     /** The speculative resolutions of consecutive operations. Confined to the event loop once it has been returned. */
@@ -53,7 +67,6 @@ final class WritePreparer {
         private final WriteSchema schema;
         private final long readableSeqNo = store.getReadableSeqNo();
         private final Queue<PreparedWrite> writes = new ArrayDeque<>();
-        private DocumentState lastResolvedState = DocumentState.ABSENT;
 
         private PreparedWrites(WriteSchema schema) {
             this.schema = schema;
@@ -78,50 +91,30 @@ final class WritePreparer {
                             : Stream.empty());
         }
 
-        /** Returns the {@link ParsedWrite#countMergedBytes} of the next operation. */
-        int countNextMergedBytes() {
-            return writes.element().countMergedBytes();
-        }
-
-        /** Returns null if the next operation's resolution does not depend on its document. */
-        @Nullable
-        DocumentKey findNextKey() {
-            ParsedWrite write = writes.element().write();
-            return write == null ? null : write.getKey();
-        }
-
-        /** Returns the {@link ParsedWrite#isIncrement} of the next operation. */
-        boolean isNextIncrement() {
-            ParsedWrite write = writes.element().write();
-            return write != null && write.isIncrement();
-        }
-
         void skipNextWrite() {
             writes.poll();
         }
 
-        /** Returns the next operation's resolution against the newest state of its document. */
-        Resolution resolveNextWrite() {
+        /** Resolves the next operation against the newest state of its document. */
+        ResolvedWrite resolveNextWrite() {
             PreparedWrite prepared = writes.remove();
-            lastResolvedState = prepared.base();
-            if (prepared.write() != null) {
-                DocumentState newest = recentWrites.findState(prepared.write().getKey());
-                if (newest != null && newest.seqNo() != prepared.base().seqNo()) {
-                    lastResolvedState = newest;
-                    ParsedWrite write = prepared.write();
-                    Resolution resolution = write.resolveWrite(newest);
-                    return resolution instanceof Resolution.SourceRequired
-                            ? write.resolveWrite(newest.completeSource(prepared.base())
-                                    .completeSource(recentWrites.findStateWithSource(write.getKey())))
-                            : resolution;
+            ParsedWrite write = prepared.write();
+            if (write == null) {
+                return new ResolvedWrite(null, prepared.base(), prepared.resolution(), 0, false);
+            }
+            DocumentState newest = recentWrites.findState(write.getKey());
+            DocumentState state = prepared.base();
+            Resolution resolution = prepared.resolution();
+            if (newest != null && newest.seqNo() != state.seqNo()) {
+                state = newest;
+                resolution = write.resolveWrite(newest);
+                if (resolution instanceof Resolution.SourceRequired) {
+                    resolution = write.resolveWrite(newest.completeSource(prepared.base())
+                            .completeSource(recentWrites.findStateWithSource(write.getKey())));
                 }
             }
-            return prepared.resolution();
-        }
-
-        /** Returns the state against which {@link #resolveNextWrite} has last resolved an operation. */
-        DocumentState getLastResolvedState() {
-            return lastResolvedState;
+            return new ResolvedWrite(
+                    write.getKey(), state, resolution, prepared.countMergedBytes(), write.isIncrement());
         }
     }
 

@@ -2,15 +2,12 @@ package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.protocol.home.HomeClient;
 import dev.tidemark.protocol.home.WriteAuthorization;
 import dev.tidemark.protocol.home.WriteOperation;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.protocol.home.WriteRequest;
 import dev.tidemark.protocol.home.WriteResult;
 import dev.tidemark.protocol.home.WriteSender;
-import dev.tidemark.transport.Lane;
-import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,25 +85,6 @@ class WriteContentionTest {
         }
     }
 
-    private record Route(SimulatedHome home, Duration oneWayDelay) implements HomeClient {
-        @Override
-        public <R> CompletableFuture<R> callLeader(
-                Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
-            return startDelay()
-                    .thenCompose(_ -> home.send(request))
-                    .thenCompose(response -> startDelay().thenApply(_ -> response));
-        }
-
-        private CompletableFuture<Boolean> startDelay() {
-            CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
-            home.simulation.schedule(oneWayDelay.toNanos(), () -> elapsed.complete(true));
-            return elapsed;
-        }
-
-        @Override
-        public void setRouteToHome(List<String> via) {}
-    }
-
     @ParameterizedTest
     @CsvSource({"1, 10", "1, 100", "3, 5", "3, 50", "10, 20", "30, 5", "100, 2"})
     void savesEveryAwaitedRequestAndNoAbandonedWriteAfterALaterOne(int idCount, int intervalMillis) {
@@ -136,7 +114,7 @@ class WriteContentionTest {
     private List<Call> runCalls(int idCount, Duration interval) {
         home.createIndex(Writes.INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
         List<WriteSender> senders = Stream.of(0, 35, 125)
-                .map(millis -> new WriteSender(home.clientContext, new Route(home, Duration.ofMillis(millis))))
+                .map(millis -> new WriteSender(home.clientContext, new DelayedRoute(home, Duration.ofMillis(millis))))
                 .toList();
         home.simulation.runFor(Duration.ofSeconds(3));
         Random random = new Random(1);

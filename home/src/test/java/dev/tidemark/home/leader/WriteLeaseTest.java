@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write reaches the leader through a real {@link WriteSender}, and is overtaken by one of another gateway. */
@@ -38,7 +39,10 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     private Duration writeDelay = Duration.ZERO;
     private boolean gatewayFailed;
     private boolean disconnected;
+    private boolean closeUnread;
     private boolean revoked;
+    private boolean leaderIgnoresPolls;
+    private int callCount;
 
     @BeforeEach
     void createIndex() {
@@ -69,6 +73,48 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         home.write(DELETE);
 
         assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(429);
+    }
+
+    @Test
+    void pollsItsConnectionBeforeAnsweringADemand() {
+        // The write arrives, and is demanded, between two periodic renewals.
+        writeDelay = Duration.ofMillis(15);
+        var response = sendWrites(false, OPEN);
+        closeUnread = true;
+
+        home.write(SOLD);
+
+        assertThat(home.awaitResponse(response).getFirst().getHttpStatus()).isEqualTo(429);
+        assertThat(home.getLastSource()).isEqualTo("{'state':'sold'}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 40, 50", "true, 150, 70"})
+    void savesAnOvertakenWriteWithFewCalls(boolean oldLeader, int maxMillis, int maxCallsPerSecond) {
+        leaderIgnoresPolls = oldLeader;
+        writeDelay = Duration.ofMillis(15);
+        var response = sendWrites(false, OPEN);
+        var _ = home.send(new WriteRequest(List.of(SOLD)));
+
+        assertThat(home.simulation.runUntil(response::isDone, Duration.ofMillis(maxMillis)))
+                .isTrue();
+        assertThat(home.getLastSource()).isEqualTo("{'state':'open'}");
+
+        writeDelay = Duration.ofSeconds(5);
+        var _ = sendWrites(false, INCREMENT);
+        callCount = 0;
+        home.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(callCount).isLessThan(4 * maxCallsPerSecond);
+    }
+
+    @Test
+    void sendsNoPollWhileIdle() {
+        home.awaitResponse(sendWrites(false, OPEN));
+        callCount = 0;
+
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(callCount).as("the requests for a timestamp").isLessThanOrEqualTo(20);
     }
 
     @Test
@@ -451,11 +497,21 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
     }
 
     @Override
+    public CompletableFuture<Void> pollConnections() {
+        return startDelay(Duration.ofMillis(1)).thenRun(() -> disconnected |= closeUnread);
+    }
+
+    @Override
     public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
         if (gatewayFailed) {
             return new CompletableFuture<>();
         }
-        Duration delay = ((WriteRequest) request).operations().isEmpty() ? oneWayDelay : oneWayDelay.plus(writeDelay);
+        callCount++;
+        WriteRequest write = (WriteRequest) request;
+        if (leaderIgnoresPolls && write.renewal() != null && write.renewal().awaitsDemand()) {
+            return home.send(new WriteRequest(List.of())).thenApply(request.getResponseType()::cast);
+        }
+        Duration delay = write.operations().isEmpty() ? oneWayDelay : oneWayDelay.plus(writeDelay);
         return startDelay(delay)
                 .thenCompose(_ -> home.send(request))
                 .thenCompose(response -> startDelay(oneWayDelay).thenApply(_ -> response));

@@ -18,6 +18,13 @@ public record WriteLease(long epochId, long seqNo, long startNanos, long deadlin
     /** For this long after {@code deadlineNanos}, the requests may still change documents that have had no write after {@code seqNo}. */
     public static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
-    /** Replaces the lease of each request whose id consists of {@code senderId} and one of {@code requestNumbers}. */
-    public record Renewal(WriteLease lease, long senderId, List<Long> requestNumbers) {}
+    /**
+     * Replaces the lease of each request whose id consists of {@code senderId} and one of {@code requestNumbers}.
+     *
+     * @param awaitsDemand whether the leader delays its response until a request of the sender needs a renewal, for at most {@link
+     *     #MAX_POLL_DURATION}. A leader of release 0.5.0 responds at once.
+     */
+    public record Renewal(WriteLease lease, long senderId, List<Long> requestNumbers, boolean awaitsDemand) {
+        public static final Duration MAX_POLL_DURATION = Duration.ofSeconds(2);
+    }
 }

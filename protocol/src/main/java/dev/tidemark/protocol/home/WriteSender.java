@@ -12,10 +12,8 @@ import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  * operation at most once, only before that timeout ends, and only under a current {@link WriteLease}. Thread-safe.
  */
 public final class WriteSender {
-    /** A recent timestamp keeps deadlines accurate, and {@code afterSeqNo} within the receipts that log nodes retain. */
-    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
-
-    private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration CANCELLATION_TIMEOUT = Duration.ofMillis(500);
     private static final Duration RESEND_DELAY = Duration.ofMillis(25);
 
     /** A deadline loses 1% of the sample's age, and no refresh succeeds on a route that is slower than its timeout. */
@@ -39,18 +32,16 @@ public final class WriteSender {
     private final HomeClient home;
     private final EventLoop loop;
     private final long senderId;
+    private final LeaderClock clock;
     private final LeaseIssuer leases;
     private final AtomicLong requestCount = new AtomicLong();
-    private final Map<UUID, Call> pendingCalls = new ConcurrentHashMap<>();
-    private volatile @Nullable ClockSample latestSample;
 
     public WriteSender(RoleContext context, HomeClient home) {
         this.home = home;
         loop = context.loop();
         senderId = context.random().nextLong();
-        loop.schedulePeriodically(REFRESH_INTERVAL, this::refreshSample);
-        leases = new LeaseIssuer(home, loop, senderId);
-        loop.schedulePeriodically(LeaseIssuer.RENEWAL_INTERVAL, this::reviewPendingCalls);
+        clock = new LeaderClock(home, loop);
+        leases = new LeaseIssuer(home, loop, senderId, clock);
     }
 
     /**
@@ -72,50 +63,16 @@ public final class WriteSender {
             List<WriteClassifier.Ticket> tickets,
             WriteAuthorization authorization) {
         Call call = new Call(request, timeout, startNanos, tickets, authorization);
-        pendingCalls.put(call.requestId, call);
-        var _ = call.results.whenComplete((_, _) -> pendingCalls.remove(call.requestId));
+        long requestNumber = call.requestId.getLeastSignificantBits();
+        leases.addRequest(requestNumber, authorization);
+        var _ = call.results.whenComplete((_, _) -> leases.removeRequest(requestNumber));
         call.startAttempt();
         return call.results;
-    }
-
-    /** Renews the leases of the awaited requests, and asks home to refuse the waiting operations of the unauthorized ones. */
-    private void reviewPendingCalls() {
-        ClockSample sample = latestSample;
-        WriteLease lease = leases.startRound() && sample != null ? leases.createLease(sample) : null;
-        List<Long> renewedNumbers = new ArrayList<>();
-        for (Call call : pendingCalls.values()) {
-            try {
-                call.authorization.authorizeRequest();
-                if (call.authorization.isAwaited()) {
-                    renewedNumbers.add(call.requestId.getLeastSignificantBits());
-                }
-            } catch (ApiException _) {
-                var _ = home.callLeader(
-                        Lane.REQUEST, WriteRequest.createCancellation(call.requestId), false, CANCELLATION_TIMEOUT);
-            }
-        }
-        if (lease != null && !renewedNumbers.isEmpty()) {
-            var _ = leases.renewLeases(lease, renewedNumbers).thenApply(this::recordSample);
-        }
     }
 
     /** Returns whether {@code error} refuses a write for lack of capacity. A write hold has the same status. */
     public static boolean isOverloadError(@Nullable ApiError error) {
         return error != null && error.type().equals(OVERLOAD_ERROR_TYPE);
-    }
-
-    private void refreshSample() {
-        ClockSample sample = latestSample;
-        if (sample == null || loop.getNanoTime() - sample.receivedNanos() > REFRESH_INTERVAL.toNanos() / 2) {
-            var _ = leases.measureCall(Lane.REQUEST, ClockSample.TIMESTAMP_REQUEST, true, REFRESH_TIMEOUT)
-                    .thenApply(this::recordSample);
-        }
-    }
-
-    private ClockSample recordSample(WriteResponse response) {
-        ClockSample sample = new ClockSample(response.timestamp(), loop.getNanoTime());
-        latestSample = sample;
-        return sample;
     }
 
     /** One request. At most one of its transmissions is unsettled at a time, which orders all access to its state. */
@@ -144,7 +101,7 @@ public final class WriteSender {
         }
 
         void startAttempt() {
-            ClockSample sample = latestSample;
+            ClockSample sample = clock.findSample();
             if (sample == null || loop.getNanoTime() - sample.receivedNanos() > MAX_SAMPLE_AGE.toNanos()) {
                 callLeader(ClockSample.TIMESTAMP_REQUEST);
             } else {
@@ -164,6 +121,7 @@ public final class WriteSender {
             callLeader(request.withDelivery(
                     new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts)),
                     leases.createLease(sample, deadlineNanos - timeout.toNanos())));
+            leases.maybeStartPolls(sample);
         }
 
         private void callLeader(WriteRequest transmission) {
@@ -183,7 +141,7 @@ public final class WriteSender {
         }
 
         private void handleResponse(WriteResponse response) {
-            ClockSample sample = recordSample(response);
+            ClockSample sample = clock.recordSample(response);
             if (response.results().size() < request.operations().size()) {
                 sendAttempt(sample);
                 return;
@@ -230,7 +188,7 @@ public final class WriteSender {
                     unconfirmedAttempts.add(delivery.attempt());
                 }
                 // The leader has probably changed, and the next one would decline whole requests for the old epoch.
-                latestSample = null;
+                clock.discardSample();
                 loop.schedule(RESEND_DELAY, this::startAttempt);
             }
         }
