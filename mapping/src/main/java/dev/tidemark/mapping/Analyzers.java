@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -57,17 +55,6 @@ public final class Analyzers {
 
     private static final List<String> VERSION_3_LIST_PARAMETERS = List.of("articles", "protected_words");
 
-    /** The component types that release 0.3.0 lacks. */
-    private static final Set<String> VERSION_0_4_TYPES = Set.of(
-            "icu_analyzer",
-            "icu_tokenizer",
-            "icu_normalizer",
-            "icu_folding",
-            "icu_transform",
-            "path_hierarchy",
-            "dictionary_decompounder");
-
-    private final SortedSet<String> usedVersion04Types = new ConcurrentSkipListSet<>();
     private final JsonNode analysis;
     private final int indexingVersion;
     private final SynonymCompiler synonyms;
@@ -228,16 +215,8 @@ public final class Analyzers {
                 new JsonObjectReader(getDefinition(kind, name), "analysis." + kind + "." + name, ERROR_TYPE);
         T component = factory.apply(reader);
         reader.rejectUnreadKeys();
-        String type = reader.getString("type", "custom");
-        if (VERSION_0_4_TYPES.contains(type)) {
-            usedVersion04Types.add(type);
-        }
-        return component;
-    }
 
-    /** Returns the types of the components so far that need the cluster version 0.4. */
-    List<String> listVersion04Types() {
-        return List.copyOf(usedVersion04Types);
+        return component;
     }
 
     private Analyzer createAnalyzer(JsonObjectReader definition) {

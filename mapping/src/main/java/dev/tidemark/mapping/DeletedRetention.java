@@ -1,9 +1,6 @@
 package dev.tidemark.mapping;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Units;
 import java.time.Duration;
@@ -25,18 +22,6 @@ public final class DeletedRetention {
             return text == null ? Duration.ofHours(24) : Units.parseRetention(text);
         } catch (IllegalArgumentException e) {
             throw settings.createError("has an invalid [" + SETTING_NAME + "]: " + e.getMessage());
-        }
-    }
-
-    public static boolean isSetIn(String settingsJson) {
-        return Layouts.parseObject(settingsJson).hasNonNull(SETTING_NAME);
-    }
-
-    /** Throws status 400 if {@code settingsJson} has the setting, and a log node may still drop a deleted index at once. */
-    public static void checkSupported(String settingsJson, Catalog catalog) {
-        if (!catalog.supports(ClusterVersion.V0_4) && isSetIn(settingsJson)) {
-            throw ApiException.illegalArgument("[index." + SETTING_NAME
-                    + "] needs cluster version 0.4; retry once every node has started with release 0.4.0 or later");
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.ClusterVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -87,11 +86,6 @@ public abstract sealed class FieldMapping implements Mapping
     /** Returns the query of a type whose doc values are internal, so that no other query, sort or aggregation may read them. */
     public @Nullable String findOnlyQueryType() {
         return null;
-    }
-
-    /** Returns the cluster version from which every node knows this type. */
-    public ClusterVersion getRequiredVersion() {
-        return findOnlyQueryType() == null ? ClusterVersion.V0_3 : ClusterVersion.V0_4;
     }
 
     boolean hasNorms() {

@@ -1,7 +1,6 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.ClusterVersion;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
@@ -67,11 +66,6 @@ public sealed class NumericMapping extends FieldMapping permits RankFeatureMappi
             throw parameters.createError("[scaling_factor] must be finite and positive, got [" + factor + "]");
         }
         return factor;
-    }
-
-    @Override
-    public ClusterVersion getRequiredVersion() {
-        return isScaled() ? ClusterVersion.V0_4 : super.getRequiredVersion();
     }
 
     public boolean isScaled() {

@@ -46,7 +46,7 @@ public final class Schema {
     private final int indexingVersion;
     private final String definitionDigest;
     private final Analyzers analyzers;
-    private final List<String> version04AnalysisTypes;
+
     private final RootMapping root;
     private final HiddenPaths hiddenPaths;
 
@@ -85,7 +85,7 @@ public final class Schema {
         hiddenPaths = new HiddenPaths(root.sourceIncludes(), root.sourceExcludes());
         mappingsByPath = new HashMap<>(parser.getMappingsByPath());
         rootIncludingNames = parser.getRootIncludingNames();
-        version04AnalysisTypes = analyzers.listVersion04Types();
+
         analyzer = new FieldAnalyzer();
         nameCheck = _ -> {};
         fields = new ArrayList<>();
@@ -118,7 +118,6 @@ public final class Schema {
         indexingVersion = original.indexingVersion;
         definitionDigest = original.definitionDigest;
         analyzers = original.analyzers;
-        version04AnalysisTypes = original.version04AnalysisTypes;
         root = original.root;
         hiddenPaths = original.hiddenPaths;
         objects = original.objects;
@@ -302,11 +301,6 @@ public final class Schema {
 
     public DocumentLimits getLimits() {
         return limits;
-    }
-
-    /** Unlike {@link Analyzers#listVersion04Types}, omits the analyzers that only queries have named. */
-    List<String> getVersion04AnalysisTypes() {
-        return version04AnalysisTypes;
     }
 
     public Analyzers getAnalyzers() {

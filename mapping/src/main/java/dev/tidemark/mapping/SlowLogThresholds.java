@@ -1,8 +1,6 @@
 package dev.tidemark.mapping;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Units;
 import java.util.concurrent.TimeUnit;
@@ -32,12 +30,5 @@ public record SlowLogThresholds(long warnNanos, long infoNanos) {
             throw ApiException.illegalArgument(
                     "invalid [index.search.slowlog.threshold.query." + level + "]: " + e.getMessage());
         }
-    }
-
-    /** Release 0.3.0 ignores the thresholds in a request, and cannot rebuild a layout that has them. */
-    public static Layout removeUnsupported(Layout layout, Catalog catalog) {
-        return catalog.supports(ClusterVersion.V0_4)
-                ? layout
-                : Layouts.updateSettings(layout, "{\"" + ROOT_KEY + "\":null}");
     }
 }

@@ -62,13 +62,6 @@ class AnalysisComponentsTest {
         }
     }
 
-    @Test
-    void listsTheComponentsThatAnEarlierReleaseLacks() {
-        Schema schema = IndexingVersionTest.createSchema(
-                "{'filter': {'f': {'type': 'icu_folding'}}}", "{'t': {'type': 'text', 'analyzer': 'icu_analyzer'}}", 3);
-        assertThat(schema.getVersion04AnalysisTypes()).containsExactly("icu_analyzer", "icu_folding");
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'filter': {'f': {'type': 'icu_transform', 'id': 'Any-Hex; Any-Hex'}} | [id]

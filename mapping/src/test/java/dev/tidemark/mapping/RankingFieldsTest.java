@@ -5,15 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
-import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.config.Topology;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -64,19 +57,5 @@ class RankingFieldsTest {
     void refusesInvalidRankFeatures() {
         Map.of("0", "positive", "-1", "positive", "1e39", "finite", "[1, 2]", "one value")
                 .forEach((value, reason) -> assertRefused("'rank_feature'", value, reason));
-    }
-
-    @Test
-    void refusesNewTypesUntilTheClusterVersionRises() {
-        Topology topology = new Topology(
-                "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of())));
-        Catalog catalog = Catalog.create(1, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
-        for (String type : List.of(VECTOR, "'rank_feature'", "'scaled_float', 'scaling_factor': 10")) {
-            Layout layout = parseLayout(type);
-            FieldTypeVersions.checkLayout(layout, catalog);
-            assertThatThrownBy(() ->
-                            FieldTypeVersions.checkLayout(layout, catalog.withClusterVersion(ClusterVersion.V0_3)))
-                    .hasMessageContaining("cluster version");
-        }
     }
 }

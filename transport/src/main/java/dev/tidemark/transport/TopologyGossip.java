@@ -35,7 +35,7 @@ public final class TopologyGossip {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    /** {@code featureVersion} is the sender's build number. A leader of release 0.3.0 takes a node that sends none for 0.2.0. */
+    /** {@code featureVersion} is the sender's build number.  */
     record TopologyRequest(long knownSeqNo, int featureVersion, long resumeSeqNo) implements Request<TopologyResponse> {
         @Override
         public Class<TopologyResponse> getResponseType() {

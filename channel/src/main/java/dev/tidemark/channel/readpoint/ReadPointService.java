@@ -13,7 +13,6 @@ import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
@@ -258,24 +257,11 @@ public final class ReadPointService implements RelayObserver {
                 .onRequest(
                         CatalogRequest.class,
                         loop,
-                        (sender, request) -> CompletableFuture.completedFuture(getCatalog(sender, request.seqNo())));
+                        (_, request) -> CompletableFuture.completedFuture(getCatalog(request.seqNo())));
     }
 
-    /** A gateway of a release before 0.5.0 reads documents at a point within a write hold once it has that point's catalog. */
-    private Catalog getCatalog(Address sender, long seqNo) {
-        Catalog catalog =
-                store.findCatalog(seqNo).orElseThrow(() -> ApiException.unavailable("no catalog at seq_no " + seqNo));
-        if (catalog.writeHold() != null
-                && sender.role() == Role.GATEWAY
-                && context.membership()
-                        .getVersions()
-                        .findBuildNumber(sender.node())
-                        .filter(number -> number < ClusterVersion.V0_5.getNumber())
-                        .isPresent()) {
-            throw ApiException.unavailable("the catalog at seq_no " + seqNo + " has a write hold, and gateway ["
-                    + sender.node() + "] runs a release that does not enforce one");
-        }
-        return catalog;
+    private Catalog getCatalog(long seqNo) {
+        return store.findCatalog(seqNo).orElseThrow(() -> ApiException.unavailable("no catalog at seq_no " + seqNo));
     }
 
     private void maybeStartTimers() {

@@ -5,7 +5,6 @@ import dev.tidemark.channel.stream.PeerMonitor;
 import dev.tidemark.channel.stream.ProgressTracker;
 import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.channel.stream.SuspectedSource;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.transport.Address;
@@ -57,17 +56,15 @@ final class SlowPeerDetector {
         receivedBytes += byteCount;
     }
 
-    /** As {@link PeerMonitor#comparePeers}. A relay of release 0.3.0 would keep its WAN copy beside that of its successor. */
+    /** As {@link PeerMonitor#comparePeers}.  */
     void comparePeers(List<Source> peers) {
         peerMonitor.comparePeers(peers, log.getHeadSeqNo());
-        slowPeers = !log.getCheckpoint().catalog().supports(ClusterVersion.V0_4)
-                ? List.of()
-                : peers.stream()
-                        .map(Source::address)
-                        .filter(peer -> suspectedSource.isSuspected(peer)
-                                || peerMonitor.listSlowPeers().contains(peer.node()))
-                        .map(Address::node)
-                        .toList();
+        slowPeers = peers.stream()
+                .map(Source::address)
+                .filter(peer -> suspectedSource.isSuspected(peer)
+                        || peerMonitor.listSlowPeers().contains(peer.node()))
+                .map(Address::node)
+                .toList();
     }
 
     /** Returns the voting peers that this relay reports as slow. */

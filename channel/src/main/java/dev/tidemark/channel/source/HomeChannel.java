@@ -12,7 +12,6 @@ import dev.tidemark.channel.stream.RetainedLogCopy;
 import dev.tidemark.channel.stream.SendRateMonitor;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Upstream;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
@@ -177,7 +176,7 @@ public final class HomeChannel implements AutoCloseable {
         List<String> peers = listPeerNodes();
         peerMonitor.comparePeers(subscriber.listKnownSources(peers, Role.LOG), log.getHeadSeqNo());
         subscriber.pollSources(peers, Role.LOG, 0);
-        if (publisher.hasLaggingRelay() && log.getCheckpoint().catalog().supports(ClusterVersion.V0_4)) {
+        if (publisher.hasLaggingRelay()) {
             sendRateMonitor.checkSendRate(publisher.getPeakBytesPerSecond());
         }
     }

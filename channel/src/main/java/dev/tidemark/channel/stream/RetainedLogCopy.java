@@ -5,7 +5,6 @@ import dev.tidemark.channel.log.SeqNoRange;
 import dev.tidemark.channel.log.StartPoint;
 import dev.tidemark.channel.stream.StreamMessages.SegmentStartRequest;
 import dev.tidemark.channel.stream.Subscriber.Source;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
@@ -53,10 +52,7 @@ public final class RetainedLogCopy {
                 .filter(peer -> peer.status().continuesAfter(firstSeqNo - 1)
                         && !peer.conflictsWith(log.getHistory(), log.getHeadSeqNo()))
                 .findFirst();
-        copying = source.isPresent()
-                && firstSeqNo > log.getServedStartSeqNo()
-                && log.hasUnusedRetention()
-                && log.getCheckpoint().catalog().supports(ClusterVersion.V0_5);
+        copying = source.isPresent() && firstSeqNo > log.getServedStartSeqNo() && log.hasUnusedRetention();
         if (copying) {
             waiting = true;
             repair.markCopyHole(firstSeqNo);

@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
-import dev.tidemark.core.config.Role;
-import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
@@ -20,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServedHistoryTest {
@@ -175,31 +171,6 @@ class ServedHistoryTest {
         region.startWitness("gateway-2", Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(2));
         assertThat(region.lacksGatewayReports).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"V0_3, false", "V0_4, false", "V0_4, true", "V0_5, false", "V0_5, true"})
-    void givesTheCatalogOfAWriteHoldOnlyToAGatewayThatEnforcesIt(ClusterVersion build, boolean hasConflict) {
-        region.buildNumbersByNode.put("gateway-2", build.getNumber());
-        if (hasConflict) {
-            loseEveryDiskBesideAGateway();
-        } else {
-            SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
-            region.simulation.runFor(Duration.ofSeconds(3));
-        }
-        Catalog held =
-                region.catalog.withSeqNo(region.getCommittedTick().seqNo() + 1).withWriteHold(WriteHold.WITHOUT_BACKUP);
-        region.writing = false;
-        var context = region.network.startRole("gateway-2", Role.GATEWAY, Settings.DEFAULTS);
-        region.simulation.runFor(Duration.ofSeconds(1));
-        region.observersByRelay.values().forEach(relay -> relay.onCatalog(held));
-        region.simulation.runFor(Duration.ofSeconds(1));
-
-        var catalog = new CatalogCache(context).fetchCatalog(held.seqNo());
-        region.simulation.runFor(Duration.ofSeconds(2));
-
-        assertThat(catalog).isDone();
-        assertThat(catalog.isCompletedExceptionally()).isEqualTo(build != ClusterVersion.V0_5);
     }
 
     /** The gateway reaches the new relays only after a second, as if its connections were in their backoff. */

@@ -63,7 +63,7 @@ public record Catalog(
         return clusterVersion.isAtLeast(version);
     }
 
-    /** Returns the history with a further epoch, which stores {@code cause} if the cluster version allows it. */
+    /** Returns the history with a further epoch. It stores no {@code cause} in the catalog of a backup of release 0.3.0 or earlier. */
     public History extendHistory(long epochId, long firstSeqNo, EpochCause cause) {
         return history.appendEpoch(
                 new History.Epoch(epochId, firstSeqNo, supports(ClusterVersion.V0_4) ? cause : null));

@@ -13,6 +13,9 @@ public enum ClusterVersion {
     V0_5(3, "0.5"),
     V0_6(4, "0.6");
 
+    /** The lowest version of a node's build and of a catalog that this build writes. The lower ones describe stored data. */
+    public static final ClusterVersion MINIMUM = V0_5;
+
     /** The highest version that this build has. */
     public static final ClusterVersion LATEST = values()[values().length - 1];
 

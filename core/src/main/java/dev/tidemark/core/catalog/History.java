@@ -165,7 +165,7 @@ public record History(
         return appendEpoch(new Epoch(id, firstSeqNo));
     }
 
-    History appendEpoch(Epoch epoch) {
+    public History appendEpoch(Epoch epoch) {
         return new History(
                 Stream.concat(epochs.stream(), Stream.of(epoch)).toList(), reseedSeqNo, resumeSeqNo, skippedRanges);
     }

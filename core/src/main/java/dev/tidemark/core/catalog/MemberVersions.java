@@ -18,9 +18,17 @@ public final class MemberVersions {
     private volatile boolean founder;
     private volatile Runnable raiseListener = () -> {};
 
-    /** Returns the highest version that this node knows to be committed, in any history. It exchanges no frame with an earlier build. */
+    /** Returns the highest version that this node knows to be committed, in any history. */
     public ClusterVersion getRequiredVersion() {
         return requiredVersion;
+    }
+
+    /**
+     * Returns the version that a peer's build must have. Only {@link #getRequiredVersion} is announced to peers, so that a node which was
+     * upgraded too early does not make the others refuse each other.
+     */
+    public ClusterVersion getLowestPeerVersion() {
+        return requiredVersion.isAtLeast(ClusterVersion.MINIMUM) ? requiredVersion : ClusterVersion.MINIMUM;
     }
 
     /** {@code committedVersion} must be committed: a proposal can be lost, and a node of an earlier build can then lead. */
@@ -65,7 +73,7 @@ public final class MemberVersions {
 
     /**
      * Returns the version for the successor of {@code catalog}: the highest that every member has. It is at least the required version, so
-     * the restore of an earlier backup does not lower it.
+     * the restore of an earlier backup does not lower it, and at least {@link ClusterVersion#MINIMUM}.
      *
      * @param awaitsUnknownBuilds whether a member that has announced no build counts
      */
@@ -73,7 +81,7 @@ public final class MemberVersions {
         ClusterVersion selectedVersion = catalog.clusterVersion();
         for (ClusterVersion version : ClusterVersion.values()) {
             if (!catalog.supports(version)
-                    && (requiredVersion.isAtLeast(version)
+                    && (getLowestPeerVersion().isAtLeast(version)
                             || listAwaitedNodes(catalog.topology(), version).stream()
                                     .noneMatch(node -> awaitsUnknownBuilds || buildNumbersByNode.containsKey(node)))) {
                 selectedVersion = version;

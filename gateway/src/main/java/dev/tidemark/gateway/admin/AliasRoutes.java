@@ -74,11 +74,7 @@ final class AliasRoutes {
     }
 
     private CompletableFuture<CatalogResponse> sendActions(RestRequest request, List<Action> actions) {
-        UpdateAliasesRequest change = new UpdateAliasesRequest(actions);
-        return actions.stream().anyMatch(Action::refusesWrites)
-                ? home.callOnceAfterCheck(
-                        request, change, catalog -> UpdateAliasesRequest.checkSupported(actions, catalog))
-                : home.callOnce(request, change);
+        return home.callOnce(request, new UpdateAliasesRequest(actions));
     }
 
     /** Returns the {@code aliases} object that describes those of {@code index}. */

@@ -56,14 +56,13 @@ record DeletedIndexRoutes(HomeCalls home, IndexRoutes indexes) {
                 new JsonObjectReader(request.parseBodyObject(), "restore", "illegal_argument_exception");
         RestoreIndexRequest change = new RestoreIndexRequest(uuid, body.findShortString("index"));
         body.rejectUnreadKeys();
-        return home.callOnceAfterCheck(request, change, catalog -> catalog.getDeletedIndex(uuid))
+        return home.callOnce(request, change)
                 .thenCompose(restored -> indexes.awaitNewIndex(
                         request, HomeCalls.findRestoredIndex(restored.catalog()).name(), restored, timeout));
     }
 
     private CompletableFuture<RestResponse> purgeIndex(RestRequest request) {
         String uuid = request.getPathVariable("{uuid}");
-        return home.callOnceAfterCheck(request, new PurgeIndexRequest(uuid), catalog -> catalog.getDeletedIndex(uuid))
-                .thenApply(_ -> RestResponse.ofAcknowledgement());
+        return home.callOnce(request, new PurgeIndexRequest(uuid)).thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 }

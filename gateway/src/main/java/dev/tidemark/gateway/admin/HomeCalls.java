@@ -16,8 +16,6 @@ import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Calls the leader on behalf of an administrative request, within that request's timeout. */
@@ -62,24 +60,6 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
         };
         indexes.flatMap(index -> Stream.concat(Stream.of(index.name()), index.aliases().stream()))
                 .forEach(name -> arrival.recordChange(name, catalog.seqNo()));
-    }
-
-    /** As {@link #callOnce}, after {@code check} has accepted home's catalog. For a change that a leader of an earlier release would misread. */
-    CompletableFuture<CatalogResponse> callOnceAfterCheck(
-            RestRequest request, CatalogChange change, Consumer<Catalog> check) {
-        return callOnceForCatalog(request, catalog -> {
-            check.accept(catalog);
-            return change;
-        });
-    }
-
-    /** As {@link #callOnce}, with the change that {@code selector} returns for home's catalog. */
-    CompletableFuture<CatalogResponse> callOnceForCatalog(
-            RestRequest request, Function<Catalog, CatalogChange> selector) {
-        CatalogChangeSender.Arrival arrival =
-                changeSender.recordArrival(request.getArrival().readDelay());
-        return callIdempotent(request, new GetCatalogRequest())
-                .thenCompose(current -> callOnce(request, selector.apply(current.catalog()), arrival));
     }
 
     /** For reads only: a transmission may reach the leader after the response. */

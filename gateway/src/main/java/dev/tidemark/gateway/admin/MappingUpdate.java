@@ -4,7 +4,6 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
@@ -87,9 +86,7 @@ record MappingUpdate(
     }
 
     private boolean appliesInPlace(Catalog catalog, String indexName, ObjectNode additions) {
-        if (!catalog.supports(ClusterVersion.V0_4)) {
-            return false;
-        }
+
         try {
             var _ = new DefinitionUpdate(Json.MAPPER.missingNode(), additions, settings)
                     .applyTo(catalog.getIndex(indexName));

@@ -2,7 +2,6 @@ package dev.tidemark.gateway.changes;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.query.JsonOutput;
@@ -167,11 +166,7 @@ final class ChangePage {
         if (seqNo > watermark) {
             return start;
         }
-        return start.advanceTo(seqNo, catalog.history())
-                .withVisibilityFingerprint(
-                        catalog.supports(ClusterVersion.V0_5)
-                                ? visibility.fingerprint()
-                                : SourceVisibility.UNKNOWN_FINGERPRINT);
+        return start.advanceTo(seqNo, catalog.history()).withVisibilityFingerprint(visibility.fingerprint());
     }
 
     /** Writes the properties of the response. Must be called at most once. */

@@ -26,7 +26,7 @@ final class ComposedSearch {
             return new SearchOperation(search, task, session, limits, responseByteCount).executeSearch();
         }
         boolean hybrid = HybridSearch.isHybrid(search.body());
-        boolean rewritable = NeighborClauses.isRewritable(search.body(), session);
+        boolean rewritable = NeighborClauses.isRewritable(search.body());
         Search filtered = hybrid ? HybridSearch.moveFilterIntoQueries(search, rewritable) : search;
         Function<Search, SubSearches> factory =
                 parent -> new SubSearches(parent, task, session, limits, responseByteCount);

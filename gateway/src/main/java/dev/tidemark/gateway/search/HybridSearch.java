@@ -42,8 +42,7 @@ final class HybridSearch {
     HybridSearch(SubSearches searches) {
         this.searches = searches;
         body = searches.parent().body();
-        SearchVersionCheck.checkSearch(
-                body, searches.session().getCatalog(), searches.task().getRequiredVersion());
+
         JsonObjectReader reader = new JsonObjectReader(body.at("/query/hybrid"), "hybrid", "parsing_exception");
         reader.findNode("filter");
         queries = reader.listNodes("queries");

@@ -5,9 +5,7 @@ import static dev.tidemark.query.dsl.JsonQueries.createQuery;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.query.dsl.ListedNeighbors;
 import dev.tidemark.query.dsl.NeighborRequest;
 import java.util.ArrayList;
@@ -30,9 +28,9 @@ final class NeighborClauses {
 
     private NeighborClauses() {}
 
-    /** Returns whether {@code body} may have a clause, and every index node understands a rewritten one. */
-    static boolean isRewritable(JsonNode body, ReadSession session) {
-        return session.getCatalog().supports(ClusterVersion.V0_5) && body.findValue(QUERY_TYPE) != null;
+    /** Returns whether {@code body} may have a clause. */
+    static boolean isRewritable(JsonNode body) {
+        return body.findValue(QUERY_TYPE) != null;
     }
 
     /** Throws status 400 if a clause of a client's {@code body} has a parameter that only a gateway may add. */

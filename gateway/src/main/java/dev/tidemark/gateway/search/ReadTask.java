@@ -2,9 +2,7 @@ package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.catalog.MemberVersions;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
@@ -34,7 +32,7 @@ final class ReadTask {
     private volatile long nowMillis = System.currentTimeMillis();
     private final String region;
     private final EventLoop clock;
-    private final MemberVersions versions;
+
     private final Counter repeatCounter;
     private final Executor workers;
     private final LongConsumer memoryReserver;
@@ -66,7 +64,7 @@ final class ReadTask {
         this.repeatCounter = repeatCounter;
         region = context.node().region();
         clock = context.loop();
-        versions = context.membership().getVersions();
+
         startNanos = clock.getNanoTime();
     }
 
@@ -135,10 +133,6 @@ final class ReadTask {
     @Nullable
     SourceFilter findPendingMappingFilter(IndexMetadata index) {
         return SourceFilter.findPendingMappingFilter(index, region);
-    }
-
-    ClusterVersion getRequiredVersion() {
-        return versions.getRequiredVersion();
     }
 
     void requireAdminRole(String feature) {

@@ -3,7 +3,6 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
@@ -85,7 +84,7 @@ final class SearchOperation {
         roundLimits.checkDeadline();
         IndexMetadata index = session.getCatalog().getIndex(search.indexName());
         Generation generation = session.getActiveGeneration(index);
-        SearchVersionCheck.checkSearch(search.body(), session.getCatalog(), task.getRequiredVersion());
+
         definition = SearchDefinition.parseSearch(
                 search.body(), Schema.of(generation.layout()), limits, task.getNowMillis());
         task.checkSourceAccess(definition.hitFields().source());
@@ -127,7 +126,7 @@ final class SearchOperation {
 
     /** The pages of a point in time must all see the same neighbors. */
     private boolean needsExactNeighbors() {
-        return session instanceof PointInTime.PinnedSession && NeighborClauses.isRewritable(search.body(), session);
+        return session instanceof PointInTime.PinnedSession && NeighborClauses.isRewritable(search.body());
     }
 
     private CompletableFuture<Void> prepareShardJson() {
@@ -175,7 +174,7 @@ final class SearchOperation {
                 task.getNowMillis(),
                 exhaustive,
                 pendingMappingFilter,
-                session.getCatalog().supports(ClusterVersion.V0_4),
+                true,
                 null);
     }
 

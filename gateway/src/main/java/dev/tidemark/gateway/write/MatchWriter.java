@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.write;
 
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.catalog.WriteHold;
@@ -35,7 +34,7 @@ final class MatchWriter {
     private final WriteOptions options;
     private final Executor workers;
     private final EventLoop loop;
-    private boolean homeChecksConditions;
+
     private History.Position lastPosition = History.Position.NONE;
 
     MatchWriter(
@@ -72,7 +71,7 @@ final class MatchWriter {
                             if (response.catalog().writeHold() != null) {
                                 throw WriteHold.createRefusal();
                             }
-                            homeChecksConditions = response.catalog().supports(ClusterVersion.V0_4);
+
                             condition.findViolation(response.catalog()).ifPresent(violation -> {
                                 throw violation.toException();
                             });
@@ -122,9 +121,9 @@ final class MatchWriter {
 
     private CompletableFuture<List<WriteResult>> sendOperations(
             IndexCondition condition, List<WriteOperation> operations) {
-        CompletableFuture<Void> check = homeChecksConditions ? CompletableFuture.allOf() : checkCondition(condition);
+
         // The snapshot of an abandoned request may hold what its client has written since.
-        return check.thenCompose(_ -> request.confirmConnection())
+        return request.confirmConnection()
                 .thenComposeAsync(
                         _ -> forwarder.sendRequest(
                                 new WriteRequest(operations)

@@ -3,7 +3,6 @@ package dev.tidemark.gateway.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.protocol.access.Access;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletes in a region whose catalog differs from home's. */
@@ -89,9 +87,8 @@ class DeleteByQueryConditionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"V0_3, false", "V0_3, true", "V0_4, false", "V0_4, true"})
-    void stopsAtAChangeBetweenPages(ClusterVersion version, boolean movesAlias) throws IOException {
-        server.homeCatalog = server.homeCatalog.withClusterVersion(version);
+    @ValueSource(booleans = {false, true})
+    void stopsAtAChangeBetweenPages(boolean movesAlias) throws IOException {
         server.deleteHook = movesAlias ? this::moveAliasAtHome : () -> switchOtherRegion(OTHER_ANALYSIS);
 
         assertThat(assertDeletion(MATCH_ALL, 409, 1000))

@@ -2,7 +2,6 @@ package dev.tidemark.gateway.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.DocumentRecord;
 import java.io.IOException;
 import java.time.DayOfWeek;
@@ -15,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,18 +61,6 @@ class ExtremeHistogramTest {
     void countsExtremeNumbers(String type, String values, String parameters, String expectedCounts) throws IOException {
         try (SmallIndex index = createIndex(type, Stream.of(values.split(" ", -1)))) {
             assertThat(countBuckets(index, "histogram", parameters)).hasToString(expectedCounts);
-        }
-    }
-
-    @Test
-    void sendsNoLargeKeyWhileAGatewayMayMisreadIt() throws IOException {
-        try (SmallIndex index = createIndex("double", Stream.of("5", "1e20"))) {
-            index.fixture.setClusterVersion(ClusterVersion.V0_3);
-
-            index.assertRefused(
-                    "{'aggs': {'a': {'histogram': {'field': 'n', 'interval': 1, 'min_doc_count': 1}}}}", "too small");
-            assertThat(countBuckets(index, "histogram", "'interval': 1, 'hard_bounds': {'max': 99}"))
-                    .isEqualTo(Map.of("5.0", 1));
         }
     }
 

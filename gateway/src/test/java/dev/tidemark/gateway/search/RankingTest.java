@@ -3,7 +3,6 @@ package dev.tidemark.gateway.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tidemark.core.catalog.ClusterVersion;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,17 +111,6 @@ class RankingTest {
                 .at("/aggregations/a/buckets");
         assertThat(buckets.valueStream().map(bucket -> bucket.findValuesAsString("_id")))
                 .containsExactly(List.of("1"), List.of("2"));
-    }
-
-    @Test
-    void awaitsTheClusterVersion() {
-        index.fixture.setClusterVersion(ClusterVersion.V0_3);
-        try {
-            index.assertRefused("{'query': " + createScriptScore("1", "") + "}", "cluster version");
-            index.assertRefused("{'rescore': {'query': {'rescore_query': {'match_all': {}}}}}", "cluster version");
-        } finally {
-            index.fixture.setClusterVersion(ClusterVersion.LATEST);
-        }
     }
 
     /** The field {@code rank} of each document is its id. */

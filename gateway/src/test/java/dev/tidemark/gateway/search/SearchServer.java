@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
@@ -184,7 +183,6 @@ final class SearchServer implements HomeClient, AutoCloseable {
             return new WriteResponse(results, TIMESTAMP);
         }
         Optional<ApiError> violation = Optional.ofNullable(request.indexCondition())
-                .filter(_ -> homeCatalog.supports(ClusterVersion.V0_4))
                 .flatMap(condition -> condition.findViolation(homeCatalog));
         if (violation.isPresent()) {
             return new WriteResponse(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.AttributePatch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
@@ -247,8 +246,6 @@ class VectorSearchTest {
             assertThat(response.toString()).doesNotContain("embedding");
             index.assertRefused("{'query': " + query + ", 'sort': 'price'}", "[sort]");
             index.assertRefused("{'query': {'bool': {'must': " + query + "}}}", "top-level");
-            index.fixture.setClusterVersion(ClusterVersion.V0_3);
-            index.assertRefused("{'query': " + query + "}", "cluster version");
         }
     }
 

@@ -2,7 +2,6 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import java.util.ArrayList;
@@ -25,7 +24,7 @@ public final class AliasEditor {
     /** Returns the catalog at {@code seqNo}, or {@code catalog} itself if nothing changes. */
     public static Catalog applyActions(Catalog catalog, long seqNo, List<UpdateAliasesRequest.Action> actions) {
         UpdateAliasesRequest.checkLimits(actions);
-        UpdateAliasesRequest.checkSupported(actions, catalog);
+
         Map<Long, Set<String>> aliasesByIndexId = new HashMap<>();
         Function<IndexMetadata, Set<String>> aliases =
                 index -> aliasesByIndexId.computeIfAbsent(index.id(), _ -> new TreeSet<>(index.aliases()));
@@ -38,9 +37,7 @@ public final class AliasEditor {
                 IndexNames.checkName(action.alias());
                 IndexMetadata index = catalog.getConcreteIndex(action.indexName());
                 aliases.apply(index).add(action.alias());
-                if (catalog.supports(ClusterVersion.V0_4)) {
-                    writeFlags.apply(index).compute(action.alias(), (_, _) -> action.writeFlag());
-                }
+                writeFlags.apply(index).compute(action.alias(), (_, _) -> action.writeFlag());
             } else {
                 Optional<IndexMetadata> index = action.indexName().equals("*")
                         ? catalog.findIndex(action.alias())

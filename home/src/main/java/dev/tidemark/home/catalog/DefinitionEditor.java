@@ -2,13 +2,11 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.WrittenPaths;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.mapping.DefinitionUpdate;
-import dev.tidemark.mapping.FieldTypeVersions;
 import dev.tidemark.protocol.home.UpdateDefinitionRequest;
 import java.util.Collection;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,7 +21,7 @@ public record DefinitionEditor(CatalogEditor editor, Settings settings) {
                         IndexDefinitions.parseBody(request.mappingAdditions()),
                         settings)
                 .applyTo(index);
-        FieldTypeVersions.checkLayout(updated.getTargetGeneration().layout(), editor.catalog());
+
         Catalog next = updated.equals(index)
                 ? editor.catalog()
                 : editor.catalog()
@@ -40,11 +38,9 @@ public record DefinitionEditor(CatalogEditor editor, Settings settings) {
                 settings.get(HomeSettings.MAX_REPLICAS_PER_NODE));
     }
 
-    /** Begins to record the written paths of the index that {@code catalog} creates, unless a leader of release 0.3.0 could follow. */
+    /** Begins to record the written paths of the index that {@code catalog} creates. */
     public static Catalog trackWrittenPaths(Catalog catalog, String indexName) {
-        return catalog.supports(ClusterVersion.V0_4)
-                ? catalog.replaceIndex(catalog.getIndex(indexName).withWrittenPaths(WrittenPaths.NONE), catalog.seqNo())
-                : catalog;
+        return catalog.replaceIndex(catalog.getIndex(indexName).withWrittenPaths(WrittenPaths.NONE), catalog.seqNo());
     }
 
     /** Amends {@code catalog}, which begins a rebuild that leaves {@code paths} unmapped. */

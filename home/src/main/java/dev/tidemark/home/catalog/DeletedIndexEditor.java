@@ -2,7 +2,6 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -23,15 +22,13 @@ public record DeletedIndexEditor(CatalogEditor editor) {
                 .mapToLong(generation ->
                         DeletedRetention.readRetention(generation.layout()).toMillis())
                 .reduce(0, Math::max);
-        if (retentionMillis == 0 || !next.supports(ClusterVersion.V0_4)) {
+        if (retentionMillis == 0) {
             return next;
         }
         List<Generation> unplacedGenerations = index.generations().stream()
                 .map(generation -> generation.withPlacements(Map.of()))
                 .toList();
-        // A leader of release 0.4.0 would restore an alias that another index has taken.
-        IndexMetadata retained = (next.supports(ClusterVersion.V0_5) ? index : removeAliases(index))
-                .withGenerations(unplacedGenerations, index.activeGenerations(), index.rebuild());
+        IndexMetadata retained = index.withGenerations(unplacedGenerations, index.activeGenerations(), index.rebuild());
         DeletedIndex deleted =
                 new DeletedIndex(retained, index.getHighestGenerationNumber(), nowMillis, retentionMillis, 0);
         return next.withDeletedIndexes(Stream.concat(next.deletedIndexes().stream(), Stream.of(deleted))

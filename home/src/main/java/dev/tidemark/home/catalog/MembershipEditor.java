@@ -2,7 +2,6 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.NodeSpec;
@@ -62,16 +61,6 @@ public final class MembershipEditor {
                 throw ApiException.illegalArgument("node [" + node.name() + "] exists with another region, roles or "
                         + "address; add the new node under another name, or drain and remove the old one first");
             }
-            if (node.zone() != null && !node.equals(previous) && !catalog.supports(ClusterVersion.V0_4)) {
-                throw ApiException.illegalArgument(
-                        "node [" + node.name() + "] cannot have a [zone] until every node runs release 0.4.0");
-            }
-            if (node.hasRole(Role.LOG)
-                    && !node.region().equals(topology.homeRegion())
-                    && !catalog.supports(ClusterVersion.V0_4)) {
-                throw ApiException.illegalArgument("log node [" + node.name() + "] must be in the home region ["
-                        + topology.homeRegion() + "] until every node runs release 0.4.0");
-            }
         }
         List<NodeSpec> nodeList = List.copyOf(nodes.values());
         checkAddresses(nodeList);
@@ -84,8 +73,8 @@ public final class MembershipEditor {
                 region, VotingSet.createInitial(editor.seqNo(), extended.listNodes(region, Role.RELAY))));
         List<String> addedNames = addedNodes.stream().map(NodeSpec::name).toList();
         List<String> admittedNames = addedNames.stream()
-                .filter(name -> topology.isRemoved(name)
-                        || (topology.findNode(name).isEmpty() && catalog.supports(ClusterVersion.V0_5)))
+                .filter(name ->
+                        topology.isRemoved(name) || topology.findNode(name).isEmpty())
                 .toList();
         Topology next = topology.withNodes(nodeList)
                 .withVotingSets(votingSets)
@@ -162,9 +151,7 @@ public final class MembershipEditor {
             throw ApiException.illegalArgument(
                     "node [" + node + "] is a member; run 'tidemark cluster remove' instead");
         }
-        if (!catalog.supports(ClusterVersion.V0_5)) {
-            throw ApiException.illegalArgument("cannot revoke node [" + node + "] until every node runs release 0.5.0");
-        }
+
         if (!topology.isRemoved(node) && topology.removedNodes().size() >= MAX_NODE_COUNT) {
             throw ApiException.illegalArgument(
                     "expected at most " + MAX_NODE_COUNT + " revoked nodes; replace the CA instead");
@@ -321,10 +308,7 @@ public final class MembershipEditor {
         states.keySet().removeIf(node -> removed.test(topology.getNode(node)));
         Map<String, Long> admissionSeqNos = new TreeMap<>(topology.admissionSeqNos());
         admissionSeqNos.keySet().removeIf(node -> removed.test(topology.getNode(node)));
-        // Release 0.4.0 would drop the names from a topology that it stores or forwards.
-        Stream<String> removedNames = catalog.supports(ClusterVersion.V0_5)
-                ? topology.nodes().stream().filter(removed).map(NodeSpec::name)
-                : Stream.empty();
+        Stream<String> removedNames = topology.nodes().stream().filter(removed).map(NodeSpec::name);
         return new Topology(
                         topology.homeRegion(),
                         topology.nodes().stream().filter(removed.negate()).toList(),

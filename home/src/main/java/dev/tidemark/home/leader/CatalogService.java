@@ -16,11 +16,8 @@ import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
-import dev.tidemark.mapping.DeletedRetention;
-import dev.tidemark.mapping.FieldTypeVersions;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
-import dev.tidemark.mapping.SlowLogThresholds;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
@@ -88,13 +85,9 @@ final class CatalogService {
             Layout layout = Layouts.parseLayout(body, null, term.settings(), indexingVersion);
             RebuildOptions.checkNewIndex(layout, confirmedFields);
             return editor -> {
-                DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
-                FieldTypeVersions.checkLayout(layout, editor.catalog());
                 checkDeletedSize(editor.catalog());
                 return checkSize(AliasEditor.applyActions(
-                        DefinitionEditor.trackWrittenPaths(
-                                editor.createIndex(name, SlowLogThresholds.removeUnsupported(layout, editor.catalog())),
-                                name),
+                        DefinitionEditor.trackWrittenPaths(editor.createIndex(name, layout), name),
                         editor.seqNo(),
                         aliases));
             };
@@ -121,10 +114,8 @@ final class CatalogService {
                     throw new ApiException(
                             409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
                 }
-                FieldTypeVersions.checkLayout(layout, editor.catalog());
-                DeletedRetention.checkSupported(layout.settingsJson(), editor.catalog());
-                Catalog begun = editor.beginRebuild(
-                        name, SlowLogThresholds.removeUnsupported(layout, editor.catalog()), options, regionReachable);
+
+                Catalog begun = editor.beginRebuild(name, layout, options, regionReachable);
                 return checkSize(DefinitionEditor.addWrittenPaths(begun, name, unreportedPaths));
             };
         });

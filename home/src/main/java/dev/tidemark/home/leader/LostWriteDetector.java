@@ -2,7 +2,6 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -49,9 +48,7 @@ final class LostWriteDetector {
     /** Must follow each report. */
     void maybeBeginHold() {
         Catalog catalog = proposer.getCatalog();
-        if (!(detecting || hasRollbackWithoutHold())
-                || proposer.isStopped()
-                || !catalog.supports(ClusterVersion.V0_4)) {
+        if (!(detecting || hasRollbackWithoutHold()) || proposer.isStopped()) {
             return;
         }
         long lostSeqNo = regions.findLostSeqNo();

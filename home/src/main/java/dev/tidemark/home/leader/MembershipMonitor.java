@@ -91,9 +91,7 @@ final class MembershipMonitor {
     private Optional<Catalog> planReplacement(
             CatalogEditor editor, RegionStatus status, HomeMove.GroupStatus group, DowntimeTracker downtimes) {
         Catalog catalog = editor.catalog();
-        if (!catalog.supports(ClusterVersion.V0_4)) {
-            return Optional.empty();
-        }
+
         Topology topology = catalog.topology();
         Duration replaceAfter = catalog.settings().getOrDefault(HomeSettings.REPLACE_AFTER, configuredReplaceAfter);
         Optional<Topology> step = new ReplacementPolicy(topology, editor.seqNo(), status, group)

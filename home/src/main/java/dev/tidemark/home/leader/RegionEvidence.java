@@ -4,7 +4,6 @@ import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.Topology;
@@ -214,12 +213,10 @@ final class RegionEvidence {
                         && statuses.stream().anyMatch(status -> status.link().needsReseed()));
     }
 
-    /** Beside emptied relays, a paused gateway may be the only witness of a lost write. One of release 0.4.0 never reports. */
+    /** Beside emptied relays, a paused gateway may be the only witness of a lost write.  */
     private boolean awaitsGatewayReports(String region) {
-        Catalog catalog = proposer.getCatalog();
-        History history = catalog.history();
-        return catalog.supports(ClusterVersion.V0_5)
-                && history.findPossibleRestoreSeqNo(proposer.getAppendedSeqNo()) > history.reseedSeqNo()
+        History history = proposer.getCatalog().history();
+        return history.findPossibleRestoreSeqNo(proposer.getAppendedSeqNo()) > history.reseedSeqNo()
                 && reportsByRelay.values().stream()
                         .filter(report -> report.status().region().equals(region))
                         .allMatch(RegionReport::lacksGatewayReports);

@@ -2,7 +2,6 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Rebuild;
@@ -24,7 +23,7 @@ record SourceFilterBarrier(RegionMonitor regions) {
         List<String> exposingRegions = index.listBuildingRegions().stream()
                 .filter(other -> !other.equals(region) && rebuild.allowsCutover(other) && exposesFields(index, other))
                 .toList();
-        if (exposingRegions.isEmpty() || !catalog.supports(ClusterVersion.V0_4)) {
+        if (exposingRegions.isEmpty()) {
             return Optional.empty();
         }
         if (rebuild.sourceFilterSeqNo() == 0) {

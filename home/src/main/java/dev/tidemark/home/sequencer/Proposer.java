@@ -2,7 +2,6 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -133,15 +132,17 @@ public final class Proposer {
         // The first batch of a cluster covers the unused positions from 1 on, so a stream from position 0 has no gap.
         open = new Proposal(applied.seqNo() + 1);
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
-        History history = catalog.extendHistory(term.epochId(), nextSeqNo, term.epochCause());
+        History history =
+                catalog.history().appendEpoch(new History.Epoch(term.epochId(), nextSeqNo, term.epochCause()));
         if (catalog.history().endsWithRestore(applied.seqNo())) {
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
             catalog = catalog.withKnownLossSeqNo(nextSeqNo);
             history = history.withResumeSeqNo(nextSeqNo);
-        } else if (term.epochCause() == EpochCause.POSSIBLE_ROLLBACK && catalog.supports(ClusterVersion.V0_5)) {
+        } else if (term.epochCause() == EpochCause.POSSIBLE_ROLLBACK) {
             // No record takes the position of a lost write, which a read could name as its min_watermark.
             nextSeqNo = History.computeUnusedSeqNo(nextSeqNo, term.clockSeqNo().getAsLong());
         }
+        // This also raises the stored catalog of an old release, before the first write.
         epochCommitted = proposeCatalog(
                 catalog.withSeqNo(nextSeqNo)
                         .withHistory(history)
@@ -283,7 +284,7 @@ public final class Proposer {
         long firstSeqNo = catalog.history().endsWithRestore(open.firstSeqNo - 1)
                 ? catalog.history().findRestoreSeqNo(open.firstSeqNo - 1)
                 : Math.max(2, open.firstSeqNo);
-        return firstSeqNo < next.seqNo() && next.supports(ClusterVersion.V0_5)
+        return firstSeqNo < next.seqNo()
                 ? next.withHistory(
                         next.history().appendSkippedRange(new History.SkippedRange(firstSeqNo, next.seqNo() - 1)))
                 : next;

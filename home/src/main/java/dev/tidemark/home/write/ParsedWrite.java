@@ -1,7 +1,6 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.AttributeValue;
 import dev.tidemark.core.record.ExternalVersion;
@@ -173,8 +172,9 @@ public final class ParsedWrite {
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
         // Putting the same source is how a client makes every replica index a document again.
         // The feed shows an attribute update as such, which would tell that the hidden values are the stored ones.
+        // A repeated load finds its own writes in the log by a mark that only a put can have.
         AttributeState attributes =
-                index.hidesFields() || isMarkedAsLoad() || Arrays.equals(current.source(), operation.body())
+                index.hidesFields() || condition.isFromLoad() || Arrays.equals(current.source(), operation.body())
                         ? null
                         : findAttributeUpdate(current, operation.body());
         boolean isPut = attributes == null || AttributeRules.hasLongerKey(operation.body(), attributes.patch());
@@ -182,11 +182,7 @@ public final class ParsedWrite {
     }
 
     private @Nullable AttributeState findAttributeUpdate(DocumentState current, byte[] source) {
-        // The store of release 0.4.0 cannot expand a delta.
-        boolean isDelta = current.attributes() != null && current.attributes().contentIsDelta();
-        return schema.supports(isDelta ? ClusterVersion.V0_5 : ClusterVersion.V0_4) && !makesVersionExact(current)
-                ? index.getAttributeRules().findNextState(current, source)
-                : null;
+        return makesVersionExact(current) ? null : index.getAttributeRules().findNextState(current, source);
     }
 
     /** Such a write must be a put, whose position shows that the stored external version is exact. */
@@ -318,29 +314,16 @@ public final class ParsedWrite {
             byte @Nullable [] source,
             @Nullable AttributeState attributes,
             IndexingCost putCost) {
-        if (condition.exportedExternalVersion() != null && !schema.supports(ClusterVersion.V0_4)) {
-            throw ApiException.illegalArgument(
-                    "[_external_version] needs cluster version 0.4; load the export again once"
-                            + " an upgraded region has reconnected, or export again with this release");
-        }
-        // A node of release 0.3.0 can decode no other external version than the implied one.
-        ExternalVersion externalVersion = schema.supports(ClusterVersion.V0_4)
-                ? versions.externalVersion()
-                : ExternalVersion.ofLastWrite(versions.version());
+
         return new Resolution.Changed(
                 key,
                 outcome,
                 versions.version(),
-                externalVersion,
+                versions.externalVersion(),
                 source,
                 attributes,
                 attributes == null ? putCost : IndexingCost.ZERO,
-                isMarkedAsLoad());
-    }
-
-    /** A repeated load finds its own writes in the log by this mark, which only a put can have. */
-    private boolean isMarkedAsLoad() {
-        return condition.isFromLoad() && schema.supports(ClusterVersion.V0_5);
+                condition.isFromLoad());
     }
 
     /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */
@@ -407,8 +390,8 @@ public final class ParsedWrite {
 
     private Resolution resolveFinalDelete(DocumentState tombstone) {
         if (skipsDeletedId()) {
-            Outcome outcome = schema.supports(ClusterVersion.V0_4) ? Outcome.SKIPPED : Outcome.NOOP;
-            return new Resolution.Unchanged(new WriteResult(outcome, tombstone.version(), tombstone.seqNo(), null));
+            return new Resolution.Unchanged(
+                    new WriteResult(Outcome.SKIPPED, tombstone.version(), tombstone.seqNo(), null));
         }
         throw new ApiException(
                 410,

@@ -1,7 +1,6 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import dev.tidemark.core.record.VersionedDeletes;
@@ -39,10 +38,10 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
                 stored.origin() == Origin.LAST_WRITE || (live && stored.isInexactPut(current.version()));
         ExternalVersion exported = condition.exportedExternalVersion();
         if (exported != null && exported.origin() == Origin.LOST_DELETE) {
-            Origin origin = catalog.supports(ClusterVersion.V0_5) ? Origin.LOST_DELETE : Origin.EARLIER_DELETE;
+
             return new Accepted(
                     Math.max(Objects.requireNonNull(version), nextVersion),
-                    new ExternalVersion(Math.max(stored.value(), exported.value()), origin));
+                    new ExternalVersion(Math.max(stored.value(), exported.value()), Origin.LOST_DELETE));
         }
         if (version == null) {
             if (nextVersion == current.version() && !isDelete) {
@@ -97,11 +96,8 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             case EARLIER_PUT ->
                 stored.isInexactPut(current.version())
                         || ((gte || hasInexactVersion(current)) && !isDefaultLoadRow(condition));
-            // A repeated delete must not remove the document that has been created since. Until a tombstone refuses
-            // replays, that may be one.
-            case EARLIER_DELETE, LOST_DELETE ->
-                (stored.equals(ExternalVersion.NONE) || !catalog.supports(ClusterVersion.V0_5))
-                        && !isDefaultLoadRow(condition);
+            // A repeated delete must not remove the document that has been created since.
+            case EARLIER_DELETE, LOST_DELETE -> stored.equals(ExternalVersion.NONE) && !isDefaultLoadRow(condition);
         };
     }
 
@@ -109,8 +105,7 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
     boolean hasInexactVersion(DocumentState current) {
         AttributeState attributes = current.attributes();
         return current.kind() == Kind.LIVE
-                && (attributes == null ? current.seqNo() : attributes.contentSeqNo()) < separateVersionsSeqNo
-                && catalog.supports(ClusterVersion.V0_5);
+                && (attributes == null ? current.seqNo() : attributes.contentSeqNo()) < separateVersionsSeqNo;
     }
 
     /**
@@ -119,7 +114,6 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
      */
     boolean isVersionedTombstone(DocumentState current) {
         return current.kind() == Kind.DELETED
-                && catalog.supports(ClusterVersion.V0_5)
                 && new VersionedDeletes(separateVersionsSeqNo, catalog.exactVersionsSeqNo())
                         .isVersioned(current.seqNo(), current.externalVersion());
     }

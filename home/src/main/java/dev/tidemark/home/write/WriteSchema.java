@@ -3,7 +3,6 @@ package dev.tidemark.home.write;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexCondition;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -38,10 +37,6 @@ public final class WriteSchema {
     /** Throws status 404 for an unknown index. */
     public long getIndexId(String indexName) {
         return getIndexRules(indexName).getIndexId();
-    }
-
-    boolean supports(ClusterVersion version) {
-        return catalog.supports(version);
     }
 
     public Optional<ApiError> findViolation(IndexCondition condition) {

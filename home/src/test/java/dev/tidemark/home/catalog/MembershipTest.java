@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
@@ -283,21 +282,15 @@ class MembershipTest extends PlacementFixture {
 
         reconcileFully();
         assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-5", "eu-4", "eu-3");
-        catalog = catalog.withClusterVersion(ClusterVersion.V0_5);
+
         change(editor -> editor.removeNode("eu-1"));
         assertThat(catalog.topology().removedNodes()).containsExactly("eu-1");
         assertThat(catalog.topology().nodeStates()).isEqualTo(Map.of("eu-2", NodeState.DRAINED));
     }
 
     @Test
-    void revokesANodeThatWasRemovedBeforeTheUpgrade() {
-        catalog = catalog.withClusterVersion(ClusterVersion.V0_4);
-        addNode("eu-4", "eu", Role.GATEWAY);
-        change(editor -> editor.drainNode("eu-4", List.of(), false));
-        reconcileFully();
-        change(editor -> editor.removeNode("eu-4"));
-        assertThatThrownBy(() -> change(editor -> editor.revokeNode("eu-4"))).hasMessageContaining("release 0.5.0");
-        catalog = catalog.withClusterVersion(ClusterVersion.V0_5);
+    void revokesANodeThatIsNoMember() {
+
         assertThatThrownBy(() -> change(editor -> editor.revokeNode("eu-1"))).hasMessageContaining("is a member");
 
         change(editor -> editor.revokeNode("eu-4"));
@@ -361,15 +354,9 @@ class MembershipTest extends PlacementFixture {
         assertThat(index.getTargetGeneration().listReplicaNodes("ap", 3)).containsExactly("ap-1");
         assertThat(new MembershipEditor(createEditor()).addNodes(nodes)).isSameAs(catalog);
 
-        assertThat(new MembershipEditor(new CatalogEditor(
-                                catalog.withClusterVersion(ClusterVersion.V0_5), catalog.seqNo() + 1, Map.of()))
-                        .removeRegion("ap")
-                        .topology()
-                        .removedNodes())
-                .containsExactlyElementsOf(catalog.topology().listNodes("ap", Role.RELAY));
         change(editor -> editor.removeRegion("ap"));
         assertThat(catalog.indexes()).isEqualTo(before.indexes());
-        assertThat(catalog.topology()).isEqualTo(before.topology());
+        assertThat(catalog.topology()).isEqualTo(before.topology().withRemovedNodes(List.of("ap-1", "ap-2", "ap-3")));
     }
 
     @ParameterizedTest
@@ -397,8 +384,7 @@ class MembershipTest extends PlacementFixture {
     void refusesInvalidNodes() {
         assertThatThrownBy(() -> addNode("ap-1", "ap", Role.RELAY, Role.INDEX, Role.GATEWAY))
                 .hasMessageContaining("at least 3 with role [relay] in region [ap], found 1");
-        catalog = catalog.withClusterVersion(ClusterVersion.V0_3);
-        assertThatThrownBy(() -> addNode("eu-4", "eu", Role.LOG)).hasMessageContaining("must be in the home region");
+
         assertThatThrownBy(() -> addNode("eu-1", "eu", Role.INDEX)).hasMessageContaining("exists with another");
         assertThatThrownBy(() -> change(editor -> editor.drainNode("eu-9", List.of(), false)))
                 .hasMessageContaining("unknown node [eu-9]");

@@ -2,11 +2,9 @@ package dev.tidemark.home.catalog;
 
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import java.util.List;
@@ -68,13 +66,6 @@ class ZonePlacementTest extends PlacementFixture {
 
         assertThat(listPendingCopies()).isEmpty();
         assertSpread("items", 2, 2);
-    }
-
-    @Test
-    void refusesAZoneThatAnEarlierReleaseWouldDrop() {
-        assertThatThrownBy(() -> change(editor ->
-                        editor.addNodes(List.of(TOPOLOGY.getNode("eu-1").withZone("a")))))
-                .hasMessageContaining("cannot have a [zone] until every node runs release 0.4.0");
     }
 
     @Test
@@ -171,7 +162,7 @@ class ZonePlacementTest extends PlacementFixture {
     }
 
     private void createRegion(int nodeCount) {
-        catalog = Catalog.createEmpty(TOPOLOGY).withClusterVersion(ClusterVersion.V0_4);
+        catalog = Catalog.createEmpty(TOPOLOGY);
         IntStream.rangeClosed(4, nodeCount).forEach(number -> addNode("eu-" + number, "eu", Role.INDEX));
     }
 

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.home.store.DocumentKey;
@@ -41,9 +40,11 @@ class AttributeUpdateTest {
               'width':{'type':'long','copy_to':'size'},'size':{'type':'long'},
               'embedding':{'type':'knn_vector','dimension':2}}}}""";
 
-    /** Cluster version 0.3 has no vectors. */
-    private static final String PREVIOUS_DEFINITION =
-            DEFINITION.formatted("float").replace("'knn_vector','dimension':2", "'float'");
+    /** Accepts the same values of price, views and note, but none of them is an attribute. */
+    private static final String DEFINITION_WITHOUT_ATTRIBUTES = """
+            {'mappings':{'dynamic':true,'dynamic_templates':[{'copy':{'match':'unused','mapping':{'copy_to':'state'}}}],
+              'properties':{'price':{'type':'float','doc_values':false},'views':{'type':'long','doc_values':false},
+                'state':{'type':'keyword'}}}}""";
 
     private SimulatedHome home = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"));
     private long indexId;
@@ -92,16 +93,6 @@ class AttributeUpdateTest {
         home.write(createIndexWrite("a", "{'price':1}"), createIndexWrite("a", "{'price':1}"));
 
         assertThat(describeLastRecord()).isEqualTo("put");
-    }
-
-    @Test
-    void sendsNoUpdateUnderThePreviousClusterVersion() {
-        home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
-        indexId = home.createIndex(INDEX_NAME, PREVIOUS_DEFINITION).catalog().seqNo();
-        home.write(createIndexWrite("a", "{'views':1}"), createUpdate("a", "{'script':'ctx._source.views++'}"));
-
-        assertThat(describeLastRecord()).isEqualTo("put");
-        assertThat(home.getLastSource()).isEqualTo("{'views':2}");
     }
 
     @Test
@@ -176,13 +167,9 @@ class AttributeUpdateTest {
         }
     }
 
-    /** A log node of release 0.4.0 cannot expand a delta. The second store replays the delta and the updates together. */
-    @ParameterizedTest
-    @CsvSource({"V0_4, put", "V0_5, [price[0]=3]"})
-    void updatesAnAttributeOfADocumentThatIsStoredAsADelta(
-            ClusterVersion version, String expected, @TempDir Path directory) {
-        home = new SimulatedHome(1, Map.of(), version);
-        indexId = home.createIndex(INDEX_NAME, PREVIOUS_DEFINITION).catalog().seqNo();
+    /** The second store replays the delta and the updates together. */
+    @Test
+    void updatesAnAttributeOfADocumentThatIsStoredAsADelta(@TempDir Path directory) {
         List<WriteResult> puts = home.write(
                 createIndexWrite("a", "{'price':1,'state':'a'}"), createIndexWrite("a", "{'price':1,'state':'b'}"));
         home.setLegacyDelta(
@@ -193,7 +180,7 @@ class AttributeUpdateTest {
                         new DocumentStore(directory.resolve("second"), TOPOLOGY, 32 << 20, () -> {}, _ -> {})) {
             home.changeLeader(store);
 
-            assertThat(updateDocument("{'price':3}")).isEqualTo(expected);
+            assertThat(updateDocument("{'price':3}")).isEqualTo("[price[0]=3]");
 
             updateDocument("{'price':4}");
             home.changeLeader(store);
@@ -220,11 +207,11 @@ class AttributeUpdateTest {
         assertThat(home.sourceReadCount).isZero();
     }
 
-    /** Under the previous cluster version, every update merges the whole source. The writes of a bulk conflict in the serial step. */
+    /** In the reference, every update merges the whole source. The writes of a bulk conflict in the serial step. */
     @Test
     void matchesTheResultsOfMergingWholeSources() {
-        SimulatedHome reference = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"), ClusterVersion.V0_3);
-        reference.createIndex(INDEX_NAME, PREVIOUS_DEFINITION);
+        SimulatedHome reference = new SimulatedHome(1, Map.of("limits.max_document_bytes", "1kb"));
+        reference.createIndex(INDEX_NAME, DEFINITION_WITHOUT_ATTRIBUTES);
         Random random = new Random(1);
         for (int step = 0; step < 600; step++) {
             WriteOperation[] writes = Stream.generate(() -> createRandomWrite(random))
@@ -235,6 +222,9 @@ class AttributeUpdateTest {
         }
 
         assertThat(listSources(home)).isEqualTo(listSources(reference));
+        assertThat(reference.listCommittedRecords())
+                .noneMatch(record -> record instanceof DocumentRecord.Update update
+                        && !update.patch().values().isEmpty());
         assertThat(home.listCommittedRecords())
                 .filteredOn(DocumentRecord.Update.class::isInstance)
                 .hasSizeGreaterThan(1_500);

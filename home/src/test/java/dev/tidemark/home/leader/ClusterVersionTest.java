@@ -1,60 +1,48 @@
 package dev.tidemark.home.leader;
 
 import static dev.tidemark.core.catalog.ClusterVersion.LATEST;
-import static dev.tidemark.core.catalog.ClusterVersion.V0_3;
+import static dev.tidemark.core.catalog.ClusterVersion.MINIMUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
-import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.TestTopology;
 import dev.tidemark.protocol.home.AddNodesRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
-import dev.tidemark.protocol.home.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ClusterVersionTest {
-    private SimulatedHome home = new SimulatedHome(1, Map.of(), V0_3);
+    private SimulatedHome home = new SimulatedHome(1, Map.of(), MINIMUM);
 
     @Test
     void risesOnceTheLastMemberIsUpgradedAndNeverFalls() {
         announceBuildOfInitialNodes(LATEST);
-        announceBuild("eu-3", V0_3);
+        announceBuild("eu-3", MINIMUM);
         home.createIndex("items", "{}");
-        assertThat(awaitCommittedVersion()).isEqualTo(V0_3);
+        assertThat(awaitCommittedVersion()).isEqualTo(MINIMUM);
         assertThat(home.call(new GetNodesRequest()).awaitedNodes()).containsExactly("eu-3");
 
         announceBuild("eu-3", LATEST);
         assertThat(awaitCommittedVersion()).isEqualTo(LATEST);
 
-        announceBuild("eu-3", V0_3);
+        announceBuild("eu-3", MINIMUM);
         home.changeLeader();
         assertThat(awaitCommittedVersion()).isEqualTo(LATEST);
         assertThat(home.call(new GetNodesRequest()).nodes().getLast().buildNumber())
-                .isEqualTo(V0_3.getNumber());
-    }
-
-    @Test
-    void refusesAnExportedExternalVersionThatItCannotStore() {
-        home.createIndex("items", "{}");
-        var exported = new ExternalVersion(10, ExternalVersion.Origin.EARLIER_PUT);
-        var condition =
-                new WriteCondition(WriteCondition.VersionType.EXTERNAL_GTE, 13L, null, null, 1L, true, exported);
-
-        assertThat(home.write(Writes.withCondition(Writes.createIndexWrite("sold", "{}"), condition))
-                        .getFirst()
-                        .getHttpStatus())
-                .isEqualTo(400);
+                .isEqualTo(MINIMUM.getNumber());
     }
 
     @Test
@@ -64,7 +52,7 @@ class ClusterVersionTest {
                 List.of(new NodeSpec("us-4", "us", List.of(Role.GATEWAY), "127.0.0.1", 0, 0, 0, Map.of()))));
         announceBuildOfInitialNodes(LATEST);
         home.createIndex("others", "{}");
-        assertThat(awaitCommittedVersion()).isEqualTo(V0_3);
+        assertThat(awaitCommittedVersion()).isEqualTo(MINIMUM);
         assertThat(home.call(new GetNodesRequest()).awaitedNodes()).containsExactly("us-4");
 
         home.call(new DrainNodeRequest("us-4", true));
@@ -82,7 +70,7 @@ class ClusterVersionTest {
         home = new SimulatedHome(1, Map.of(), null);
         home.getMemberVersions().markAsFounder();
         announceBuild("us-1", LATEST);
-        assertThat(awaitCommittedVersion()).isEqualTo(V0_3);
+        assertThat(awaitCommittedVersion()).isEqualTo(MINIMUM);
 
         assertThat(home.createIndex("items", "{}").catalog().clusterVersion()).isEqualTo(LATEST);
     }
@@ -92,7 +80,23 @@ class ClusterVersionTest {
         home = new SimulatedHome(1, Map.of(), null);
         announceBuild("us-1", LATEST);
 
-        assertThat(home.createIndex("items", "{}").catalog().clusterVersion()).isEqualTo(V0_3);
+        assertThat(home.createIndex("items", "{}").catalog().clusterVersion()).isEqualTo(MINIMUM);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_3", "V0_4"})
+    void raisesAnOlderStoredCatalogInTheFirstRecordOfATerm(ClusterVersion storedVersion) {
+        home = new SimulatedHome(1, Map.of(), null);
+        home.createIndex("items", "{}");
+        int batchCount = home.committedBatches.size();
+
+        home.upgradeFrom(storedVersion);
+
+        assertThat(awaitCommittedVersion()).isEqualTo(MINIMUM);
+        Catalog firstCatalog =
+                home.committedBatches.get(batchCount).findCatalog().orElseThrow();
+        assertThat(firstCatalog.clusterVersion()).isEqualTo(MINIMUM);
+        assertThat(firstCatalog.exactVersionsSeqNo()).isEqualTo(firstCatalog.seqNo());
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.DeletedIndex;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -14,7 +13,6 @@ import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.DeletedIndexEditor;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.store.AppliedState;
-import dev.tidemark.mapping.DeletedRetention;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.PurgeIndexRequest;
@@ -141,17 +139,6 @@ class DeletedIndexTest {
                 .map(DeletedIndex::retentionMillis)
                 .containsExactly(Duration.ofDays(1).toMillis());
         assertStatus(() -> home.createIndex("negative", "{'settings':{'deleted_retention':'-1'}}"), 400);
-    }
-
-    @Test
-    void retainsNothingAndRefusesTheSettingAtClusterVersion03() {
-        Catalog catalog = home.createIndex("items", "{}").catalog().withClusterVersion(ClusterVersion.V0_3);
-
-        assertThat(new DeletedIndexEditor(createEditor(catalog))
-                        .deleteIndex("items", 0)
-                        .collectStoredIndexIds())
-                .isEmpty();
-        assertStatus(() -> DeletedRetention.checkSupported("{\"deleted_retention\":\"1h\"}", catalog), 400);
     }
 
     @Test

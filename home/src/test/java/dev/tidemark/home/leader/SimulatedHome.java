@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.catalog.MemberVersions;
@@ -13,6 +15,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.LogPosition;
@@ -24,6 +27,7 @@ import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.AttributeState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
@@ -59,6 +63,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The real leader code over a simulated log and worker pool, and a simulated or real store, each with random delays.
@@ -208,6 +214,34 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     void restoreState(AppliedState restored) {
         applied = restored;
         changeLeader();
+    }
+
+    /** Starts a leader on the current documents and catalog, as a cluster of {@code version} would have stored them. */
+    void upgradeFrom(ClusterVersion version) {
+        simulation.runUntil(uncommitted::isEmpty, Duration.ofSeconds(1));
+        storeBatches(committedBatches.size());
+        Catalog catalog = applied.catalog().withClusterVersion(version);
+        if (version == ClusterVersion.V0_3) {
+            catalog = convertToRelease030(catalog);
+            documents.replaceAll((_, state) -> new DocumentState(
+                    state.kind(),
+                    state.seqNo(),
+                    state.version(),
+                    ExternalVersion.ofLastWrite(state.version()),
+                    state.source(),
+                    state.attributes() == null ? null : AttributeState.ofPut(state.seqNo())));
+        }
+        restoreState(new AppliedState(applied.position(), applied.seqNo(), applied.tick(), catalog));
+    }
+
+    /** Removes the features by which {@code VersionedDeletes} recognizes a later release. */
+    private static Catalog convertToRelease030(Catalog catalog) {
+        JsonNode json = Json.MAPPER.valueToTree(catalog);
+        json.findParents("indexingVersion").forEach(layout -> ((ObjectNode) layout).put("indexingVersion", 3));
+        for (String key : List.of("writtenPaths", "cause")) {
+            json.findParents(key).forEach(parent -> ((ObjectNode) parent).remove(key));
+        }
+        return Json.MAPPER.treeToValue(json, Catalog.class);
     }
 
     private void startTerm() {

@@ -14,7 +14,6 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.ExternalVersion.Origin;
 import dev.tidemark.core.record.LogRecord;
-import dev.tidemark.home.TestTopology;
 import dev.tidemark.protocol.home.UpdateIndexSettingsRequest;
 import dev.tidemark.protocol.home.WriteCondition;
 import dev.tidemark.protocol.home.WriteCondition.VersionType;
@@ -72,13 +71,8 @@ class WriteRulesTest {
     }
 
     @Property(tries = 180)
-    void matchesReferenceModel(
-            @ForAll long seed,
-            @ForAll AllowRecreate allowRecreate,
-            @ForAll boolean skipWrites,
-            @ForAll ClusterVersion clusterVersion) {
-        SimulatedHome home = new SimulatedHome(seed, Map.of(), clusterVersion);
-        boolean upgraded = clusterVersion != ClusterVersion.V0_3;
+    void matchesReferenceModel(@ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
+        SimulatedHome home = new SimulatedHome(seed, Map.of());
         String settings =
                 "{\"allow_recreate\":\"" + allowRecreate + "\",\"skip_writes_to_deleted\":" + skipWrites + "}";
         if (seed % 2 == 0) {
@@ -100,7 +94,7 @@ class WriteRulesTest {
             for (int index = 0; index < operations.size(); index++) {
                 WriteOperation operation = operations.get(index);
                 WriteResult result = results.get(index);
-                Expected expected = predictResult(operation, model.get(operation.id()), allowRecreate, clusterVersion);
+                Expected expected = predictResult(operation, model.get(operation.id()), allowRecreate);
                 boolean conditional =
                         operation.condition() != null && operation.condition().ifSeqNo() != null;
                 boolean refusedAsDeleted = expected.version() < 0
@@ -115,9 +109,7 @@ class WriteRulesTest {
                         .isEqualTo(expected.status());
                 if (expected.version() >= 0) {
                     assertThat(result.version()).isEqualTo(expected.version());
-                    ExternalVersion externalVersion = upgraded
-                            ? predictExternalVersion(operation, model.get(operation.id()), clusterVersion)
-                            : ExternalVersion.ofLastWrite(expected.version());
+                    ExternalVersion externalVersion = predictExternalVersion(operation, model.get(operation.id()));
                     model.put(
                             operation.id(),
                             new Document(expected.version(), externalVersion, result.seqNo(), expected.source()));
@@ -126,7 +118,7 @@ class WriteRulesTest {
                     Document unchanged = model.get(operation.id());
                     assertThat(result)
                             .isEqualTo(new WriteResult(
-                                    skipped && upgraded ? WriteResult.Outcome.SKIPPED : WriteResult.Outcome.NOOP,
+                                    skipped ? WriteResult.Outcome.SKIPPED : WriteResult.Outcome.NOOP,
                                     unchanged.version(),
                                     unchanged.seqNo(),
                                     null));
@@ -195,7 +187,7 @@ class WriteRulesTest {
 
     @Test
     void trustsNoExternalVersionFromBeforeTheUpgrade() {
-        SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        SimulatedHome home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
         WriteCondition tenth = new WriteCondition(VersionType.EXTERNAL, 10L, null, null);
         WriteCondition eleventh = new WriteCondition(VersionType.EXTERNAL, 11L, null, null);
@@ -203,7 +195,7 @@ class WriteRulesTest {
                 withCondition(createIndexWrite("viewed", "{}"), tenth),
                 createUpdate("viewed", "{'doc':{'views':1}}"),
                 createDelete("relisted"));
-        upgradeCluster(home, ClusterVersion.LATEST);
+        home.upgradeFrom(ClusterVersion.V0_3);
 
         assertThat(home.write(
                         withCondition(createDelete("viewed"), eleventh),
@@ -243,7 +235,7 @@ class WriteRulesTest {
 
     @Test
     void acceptsOnlyADeleteAtTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease() {
-        SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        SimulatedHome home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "{}");
         WriteCondition tenth = new WriteCondition(VersionType.EXTERNAL, 10L, null, null);
         WriteCondition eleventh = new WriteCondition(VersionType.EXTERNAL, 11L, null, null);
@@ -251,7 +243,7 @@ class WriteRulesTest {
             home.write(
                     withCondition(createIndexWrite(id, "{'views':0}"), tenth), createUpdate(id, "{'doc':{'views':1}}"));
         }
-        upgradeCluster(home, ClusterVersion.LATEST);
+        home.upgradeFrom(ClusterVersion.V0_3);
         WriteOperation put = withCondition(createIndexWrite("indexed", "{'views':2}"), eleventh);
         WriteOperation update = withCondition(createUpdate("updated", "{'script':'ctx._source.views++'}"), eleventh);
         WriteOperation retry = withCondition(createIndexWrite("indexed", "{'views':1}"), eleventh);
@@ -272,19 +264,18 @@ class WriteRulesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease(boolean createdByEarlierRelease) {
-        SimulatedHome home =
-                new SimulatedHome(1, Map.of(), createdByEarlierRelease ? ClusterVersion.V0_3 : ClusterVersion.V0_4);
+        SimulatedHome home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
         home.write(createDelete("earliest"));
         if (createdByEarlierRelease) {
-            upgradeCluster(home, ClusterVersion.V0_4);
+            home.upgradeFrom(ClusterVersion.V0_3);
             home.createIndex("other", "{}");
         }
         WriteCondition nullRow = new WriteCondition(VersionType.EXTERNAL_GTE, 0L, null, null);
         home.write(createDelete("unversioned"), withCondition(createDelete("loaded"), nullRow));
         assertThat(sendUpsertAndDelete(home)).containsExactly(201, 200);
 
-        upgradeCluster(home, ClusterVersion.LATEST);
+        home.upgradeFrom(ClusterVersion.V0_4);
 
         assertThat(sendUpsertAndDelete(home)).containsExactly(410, 409);
         assertThat(home.write(
@@ -298,10 +289,10 @@ class WriteRulesTest {
     /** An expected failure: the tombstone equals that of an unversioned delete. Once it passes, keep only the inner assertion. */
     @Test
     void refusesAReplayedUpsertAfterAVersionedDeleteOfAnyRelease() {
-        SimulatedHome home = new SimulatedHome(1, Map.of(), ClusterVersion.V0_3);
+        SimulatedHome home = new SimulatedHome(1, Map.of());
         home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
         sendUpsertAndDelete(home);
-        upgradeCluster(home, ClusterVersion.LATEST);
+        home.upgradeFrom(ClusterVersion.V0_3);
 
         List<Integer> statuses = sendUpsertAndDelete(home);
 
@@ -315,13 +306,6 @@ class WriteRulesTest {
         return home.write(createUpdate("a", "{'doc':{},'doc_as_upsert':true}"), delete).stream()
                 .map(WriteResult::getHttpStatus)
                 .toList();
-    }
-
-    private static void upgradeCluster(SimulatedHome home, ClusterVersion version) {
-        TestTopology.TOPOLOGY
-                .nodes()
-                .forEach(node -> home.getMemberVersions().observeBuildNumber(node.name(), version.getNumber()));
-        home.changeLeader();
     }
 
     private static WriteOperation createDelete(String id) {
@@ -377,31 +361,27 @@ class WriteRulesTest {
         };
     }
 
-    private static ExternalVersion predictExternalVersion(
-            WriteOperation operation, Document current, ClusterVersion clusterVersion) {
+    private static ExternalVersion predictExternalVersion(WriteOperation operation, Document current) {
         if (operation.condition() != null && operation.condition().version() != null) {
             return ExternalVersion.ofLastWrite(operation.condition().version());
         }
         ExternalVersion last = current == null ? ExternalVersion.NONE : current.externalVersion();
-        return last.origin() == Origin.LAST_WRITE && findColumn(current, clusterVersion) != VERSIONED_TOMBSTONE_COLUMN
+        return last.origin() == Origin.LAST_WRITE && findColumn(current) != VERSIONED_TOMBSTONE_COLUMN
                 ? new ExternalVersion(
                         last.value(), current.source() == null ? Origin.EARLIER_DELETE : Origin.EARLIER_PUT)
                 : last;
     }
 
-    private static int findColumn(Document current, ClusterVersion clusterVersion) {
+    private static int findColumn(Document current) {
         ExternalVersion last = current.externalVersion();
         if (current.source() == null) {
-            return last.origin() == Origin.LAST_WRITE && clusterVersion.isAtLeast(ClusterVersion.V0_5)
-                    ? VERSIONED_TOMBSTONE_COLUMN
-                    : 5;
+            return last.origin() == Origin.LAST_WRITE ? VERSIONED_TOMBSTONE_COLUMN : 5;
         }
         return switch (last.origin()) {
             case LAST_WRITE -> 0;
             case EARLIER_PUT -> 1;
-            // Below cluster version 0.5, an equal delete passes, as in release 0.4.0.
-            case EARLIER_DELETE, LOST_DELETE ->
-                last.equals(ExternalVersion.NONE) || !clusterVersion.isAtLeast(ClusterVersion.V0_5) ? 3 : 2;
+
+            case EARLIER_DELETE, LOST_DELETE -> last.equals(ExternalVersion.NONE) ? 3 : 2;
         };
     }
 
@@ -416,8 +396,7 @@ class WriteRulesTest {
         return (condition.versionType() == VersionType.EXTERNAL ? "equal external" : "equal external_gte") + action;
     }
 
-    private static Expected predictResult(
-            WriteOperation operation, Document current, AllowRecreate allowRecreate, ClusterVersion clusterVersion) {
+    private static Expected predictResult(WriteOperation operation, Document current, AllowRecreate allowRecreate) {
         WriteCondition condition = operation.condition() == null ? WriteCondition.NONE : operation.condition();
         if (operation.type() == WriteOperation.Type.UPDATE && condition.versionType() == VersionType.EXTERNAL_GTE) {
             return Expected.ofUnsaved(400);
@@ -431,7 +410,7 @@ class WriteRulesTest {
             ExternalVersion last = current.externalVersion();
             cell = VERSION_TABLE
                     .get(findRow(operation.type(), condition, last.value()))
-                    .get(findColumn(current, clusterVersion));
+                    .get(findColumn(current));
             version = external && last.isImpliedBy(version)
                     ? current.version()
                     : Math.max(version, current.version() + 1);

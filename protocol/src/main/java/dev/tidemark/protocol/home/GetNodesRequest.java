@@ -5,7 +5,6 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.transport.Request;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the state of every node. Idempotent. */
@@ -13,18 +12,14 @@ public record GetNodesRequest() implements Request<GetNodesRequest.NodeList> {
     /**
      * The nodes in the order of the topology.
      *
-     * @param awaitedNodes the members whose upgrade the next cluster version needs; null from a leader of release 0.3.0
+     * @param awaitedNodes the members whose upgrade the next cluster version needs
      * @param homeMoveBlocker why the leadership, or a log that is moving, is not at home yet
      */
     public record NodeList(
             List<NodeStatus> nodes,
             ClusterVersion clusterVersion,
             @Nullable List<String> awaitedNodes,
-            @Nullable String homeMoveBlocker) {
-        public NodeList {
-            clusterVersion = Objects.requireNonNullElse(clusterVersion, ClusterVersion.V0_3);
-        }
-    }
+            @Nullable String homeMoveBlocker) {}
 
     /**
      * One node.

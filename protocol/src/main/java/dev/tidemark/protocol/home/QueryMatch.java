@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * States that a write's {@code if_seq_no} is that of a query's match. The write then also passes after attribute updates that cannot change
- * whether the document matches. A node of release 0.3.0 ignores this, which leaves {@code if_seq_no} strict.
+ * whether the document matches.
  *
  * @param epochId the epoch of {@code if_seq_no} in the history of the region that has searched
  * @param fieldNames the fields and objects that the query reads

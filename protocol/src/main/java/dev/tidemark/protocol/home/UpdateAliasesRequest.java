@@ -3,8 +3,6 @@ package dev.tidemark.protocol.home;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,18 +37,6 @@ public record UpdateAliasesRequest(List<Action> actions) implements CatalogChang
                     parameters.findString(WRITE_FLAG_KEY) == null ? null : parameters.getBoolean(WRITE_FLAG_KEY, false);
             parameters.rejectUnreadKeys();
             return new Action(true, indexName, alias, writeFlag);
-        }
-
-        public boolean refusesWrites() {
-            return Boolean.FALSE.equals(writeFlag);
-        }
-    }
-
-    /** Throws status 400 for an alias that refuses writes, which a leader of release 0.3.0 would accept. */
-    public static void checkSupported(List<Action> actions, Catalog catalog) {
-        if (!catalog.supports(ClusterVersion.V0_4) && actions.stream().anyMatch(Action::refusesWrites)) {
-            throw ApiException.illegalArgument("[" + Action.WRITE_FLAG_KEY + ": false] needs the cluster version "
-                    + ClusterVersion.V0_4.getLabel());
         }
     }
 

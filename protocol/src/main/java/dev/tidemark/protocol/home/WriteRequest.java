@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param coalesced whether the operations are single writes of different clients. One that would make the others wait for its
  *     analysis then gets {@link WriteResult#SEPARATE_REQUEST_REQUIRED}.
  * @param delivery set by {@link WriteSender}; without it, the leader executes nothing and returns its timestamp
- * @param indexCondition an operation fails unless this holds at its position. A leader of release 0.3.0 ignores it.
- * @param lowPriority whether the priority is {@link WritePriority#LOW}. A leader of release 0.3.0 ignores it.
+ * @param indexCondition an operation fails unless this holds at its position.
+ * @param lowPriority whether the priority is {@link WritePriority#LOW}.
  * @param precedingPosition the last write of the earlier parts of the same client request. A leader whose history lacks it answers 412, so the
- *     last position of all parts implies the others. A leader of release 0.3.0 ignores it.
- * @param cancelledRequestId an earlier request, whose operations get 429 unless they have been sequenced. A leader of release 0.4.0 ignores it.
- * @param lease set by {@link WriteSender}. Without it, as from release 0.4.0, only the deadline limits the operations.
- * @param renewal of the leases of earlier requests. A leader of release 0.4.0 ignores all leases.
+ *     last position of all parts implies the others.
+ * @param cancelledRequestId an earlier request, whose operations get 429 unless they have been sequenced.
+ * @param lease set by {@link WriteSender}. Without it, only the deadline limits the operations.
+ * @param renewal of the leases of earlier requests.
  */
 public record WriteRequest(
         List<WriteOperation> operations,

@@ -257,7 +257,7 @@ final class Connections {
                 .ifPresent(node -> Sockets.selectCongestionControl(channel, handshake.lane(), isRemote(node)));
         Connection connection = createConnection(handshake.sourceNode(), handshake.lane());
         channel.pipeline().addLast(HeartbeatHandler.createForAcceptor(connection));
-        Handshake.writeText(channel, handshake.formatAcceptance());
+        Handshake.writeText(channel, Handshake.formatAcceptance());
         connection.attachChannel(channel, gate);
     }
 

@@ -62,13 +62,14 @@ record Handshake(String clusterId, String sourceNode, String destinationNode, La
         return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]), buildNumber);
     }
 
-    /** Returns the answer that accepts this handshake. Release 0.3.0 takes any text for a refusal. */
-    String formatAcceptance() {
-        return buildNumber > ClusterVersion.V0_3.getNumber() ? "accepted " + ClusterVersion.LATEST.getNumber() : "";
+    /** Returns the answer that accepts this handshake. */
+    static String formatAcceptance() {
+        return "accepted " + ClusterVersion.LATEST.getNumber();
     }
 
     /** Returns the build number of the node that sent {@code answer}, or empty if that is a refusal. */
     static OptionalInt parseAcceptance(String answer) {
+        // Release 0.3.0 accepts with no text. The version gate then names its version.
         if (answer.isEmpty()) {
             return OptionalInt.of(ClusterVersion.V0_3.getNumber());
         }

@@ -26,28 +26,24 @@ final class VersionGate {
 
     /** Returns why the connection must close, if it must. */
     Optional<String> findRefusal() {
-        return findRefusal(versions.getRequiredVersion());
-    }
-
-    private Optional<String> findRefusal(ClusterVersion requiredVersion) {
-        if (peerBuildNumber >= ClusterVersion.LATEST.getNumber()) {
+        ClusterVersion lowestVersion = versions.getLowestPeerVersion();
+        if (peerBuildNumber >= lowestVersion.getNumber()) {
             return Optional.empty();
         }
-        // Release 0.2.0 accepts a connection as 0.3.0 does, and differs only in its own handshakes and its gossip.
-        int buildNumber =
-                Math.min(peerBuildNumber, versions.findBuildNumber(peerName).orElse(peerBuildNumber));
-        if (buildNumber >= requiredVersion.getNumber()) {
-            return Optional.empty();
-        }
-        return Optional.of("cluster version mismatch: the cluster requires version " + requiredVersion.getLabel()
-                + ", but node [" + peerName + "] runs a build of version " + ClusterVersion.formatNumber(buildNumber)
-                + "; upgrade that node");
+        String remedy = peerBuildNumber < ClusterVersion.MINIMUM.getNumber()
+                ? "a rolling upgrade to this release starts from cluster version " + ClusterVersion.MINIMUM.getLabel()
+                        + ", so first upgrade every node to that release, or stop them all and upgrade them together"
+                : "upgrade that node";
+        return Optional.of("cluster version mismatch: the cluster requires version " + lowestVersion.getLabel()
+                + ", but node [" + peerName + "] runs a build of version "
+                + ClusterVersion.formatNumber(peerBuildNumber)
+                + "; " + remedy);
     }
 
     /** Returns whether a frame may follow in {@code buffer}. Call it after the frame has left the queue, so that it covers the frame's content. */
     boolean prepareWrite(ByteBuf buffer) {
         ClusterVersion requiredVersion = versions.getRequiredVersion();
-        if (findRefusal(requiredVersion).isPresent()) {
+        if (findRefusal().isPresent()) {
             return false;
         }
         if (announcedVersion != requiredVersion) {

@@ -69,14 +69,13 @@ class VersionGateTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            V0_3 | REQUEST    | .*requires version 0.3, but node .b. runs a build of version 0.2.*
-            V0_3 | REQUEST 1  | ''
-            V0_3 | REQUEST 2  | accepted [0-9]+
-            V0_4 | REQUEST 1  | .*requires version 0.4, but node .b. runs a build of version 0.3.*
-            V0_4 | REQUEST 2  | accepted [0-9]+
-            V0_4 | REQUEST 99 | accepted [0-9]+
-            V0_5 | REQUEST 2  | .*requires version 0.5, but node .b. runs a build of version 0.4.*
+            V0_3 | REQUEST    | .*requires version 0.5, but node .b. runs a build of version 0.2.*
+            V0_3 | REQUEST 1  | .*requires version 0.5, but node .b. runs a build of version 0.3.*
+            V0_4 | REQUEST 2  | .*runs a build of version 0.4; a rolling upgrade .* starts from cluster version 0.5.*
+            V0_4 | REQUEST 3  | accepted [0-9]+
             V0_5 | REQUEST 3  | accepted [0-9]+
+            V0_6 | REQUEST 3  | .*requires version 0.6, but node .b. runs a build of version 0.5; upgrade that node
+            V0_6 | REQUEST 99 | accepted [0-9]+
             """)
     void answersAHandshakeByItsBuildNumber(ClusterVersion requiredVersion, String suffix, String expectedPattern)
             throws IOException {
@@ -88,13 +87,13 @@ class VersionGateTest {
 
     @Test
     void closesAConnectionFromThePreviousReleaseAfterTheRaise() throws IOException {
-        try (Socket socket = dialNodeA("REQUEST 1")) {
-            assertThat(readFrame(socket).body()).isEmpty();
+        try (Socket socket = dialNodeA("REQUEST 3")) {
+            assertThat(readFrame(socket).body()).asString(UTF_8).startsWith("accepted");
             writeFrame(socket, Frame.PING);
             assertThat(readFrame(socket).kind()).isEqualTo(Frame.Kind.PONG);
-            assertThat(nodeA.versions().findBuildNumber("b")).contains(1);
+            assertThat(nodeA.versions().findBuildNumber("b")).contains(3);
 
-            nodeA.versions().raiseRequiredVersion(ClusterVersion.V0_4);
+            nodeA.versions().raiseRequiredVersion(ClusterVersion.V0_6);
             writeFrame(socket, Frame.PING);
 
             assertOnlyHeartbeatsUntilClosed(socket);
@@ -103,12 +102,7 @@ class VersionGateTest {
 
     @Test
     void sendsNothingToThePreviousReleaseAfterTheRaise() throws IOException {
-        assertSendingEndsAfter(() -> nodeA.versions().raiseRequiredVersion(ClusterVersion.V0_4));
-    }
-
-    @Test
-    void sendsNothingToANodeThatHasAnnouncedAnUnsupportedRelease() throws IOException {
-        assertSendingEndsAfter(() -> nodeA.versions().observeBuildNumber("b", 0));
+        assertSendingEndsAfter(() -> nodeA.versions().raiseRequiredVersion(ClusterVersion.V0_6));
     }
 
     @Test
@@ -131,7 +125,7 @@ class VersionGateTest {
         }
     }
 
-    /** Accepts connections as releases 0.2.0 and 0.3.0 do, with an empty frame. */
+    /** Accepts connections as release 0.5.0 does. */
     private void assertSendingEndsAfter(Runnable event) throws IOException {
         try (ServerSocket listener = new ServerSocket(topology.getNode("b").port(), 1, LOOPBACK)) {
             listener.setSoTimeout(READ_TIMEOUT_MILLIS);
@@ -162,7 +156,7 @@ class VersionGateTest {
 
     private static void acceptHandshake(Socket socket) throws IOException {
         assertThat(readFrame(socket).kind()).isEqualTo(Frame.Kind.HANDSHAKE);
-        writeFrame(socket, Frame.createUnrouted(Frame.Kind.HANDSHAKE, new byte[0]));
+        writeFrame(socket, Frame.createUnrouted(Frame.Kind.HANDSHAKE, "accepted 3".getBytes(UTF_8)));
     }
 
     private Socket dialNodeA(String handshakeSuffix) throws IOException {
