@@ -63,7 +63,7 @@ Searches read the paths at random, and take less CPU if `/sys/kernel/mm/transpar
 
 An index node reuses its response to a byte-identical request until one of the shards changes, which under writes is at
 the next tick. It keeps responses in a 32nd of `search.cache_ratio`, each of up to about 35 kB by default. It
-always executes a request that may depend on the time: one with `now` in a string, a decay without `origin`, or a
+always executes a request that reads the time (`SearchTime`): through `now` in a date, a decay without `origin`, or a
 `random_score` without `seed`.
 
 ### Aggregation results
@@ -74,7 +74,7 @@ answer equals a computed one at the same watermark, also under writes. The resul
 `search.cache_ratio`.
 
 These are always computed: searches with `fuzzy`, `fuzziness`, `match_phrase_prefix`, `knn` or `min_score`, and aggregations
-that contain `cardinality`, `value_count` or `now`. In the query, round `now`, as in `now-7d/d`.
+that contain `cardinality`, `value_count`, or `now` outside a filter. In a query or filter, round `now`, as in `now-7d/d`.
 
 ## Timeouts
 

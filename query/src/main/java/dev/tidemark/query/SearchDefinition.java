@@ -12,6 +12,7 @@ import dev.tidemark.query.aggregation.Aggregation;
 import dev.tidemark.query.aggregation.AggregationParser;
 import dev.tidemark.query.aggregation.KeyPattern;
 import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.query.dsl.SearchTime;
 import dev.tidemark.query.fetch.HitDetails;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import tools.jackson.databind.JsonNode;
  * The body of a search. Gateways and index nodes both parse it; only index nodes compile the sort and {@code keyPatterns}.
  *
  * @param hitCountLimit hits are counted exactly up to this number; {@link #NO_HIT_COUNT} if they are not counted
+ * @param aggregationsReadTime whether the aggregations, apart from their filters, depend on the {@link SearchTime}
  */
 public record SearchDefinition(
         @Nullable JsonNode query,
@@ -35,6 +37,7 @@ public record SearchDefinition(
         boolean trackScores,
         HitFields hitFields,
         List<Aggregation> aggregations,
+        boolean aggregationsReadTime,
         List<KeyPattern> keyPatterns,
         Duration timeout) {
     public static final long NO_HIT_COUNT = -1;
@@ -53,10 +56,11 @@ public record SearchDefinition(
             boolean seqNo,
             @Nullable HitDetails details) {}
 
-    public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits, long nowMillis) {
+    public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits, SearchTime now) {
         JsonObjectReader reader = new JsonObjectReader(body, "search", "parsing_exception");
 
-        AggregationParser aggregationParser = new AggregationParser(schema, limits.maxNestingDepth(), nowMillis);
+        SearchTime aggregationTime = now.createChild();
+        AggregationParser aggregationParser = new AggregationParser(schema, limits.maxNestingDepth(), aggregationTime);
         SearchDefinition search;
         try {
             search = new SearchDefinition(
@@ -75,9 +79,9 @@ public record SearchDefinition(
                             HitDetails.parseDetails(
                                     reader,
                                     schema,
-                                    query -> new QueryParser(schema, limits.maxNestingDepth(), nowMillis)
-                                            .parseQuery(query))),
+                                    query -> new QueryParser(schema, limits.maxNestingDepth(), now).parseQuery(query))),
                     aggregationParser.parseAggregations(reader, 0),
+                    aggregationTime.wasRead(),
                     aggregationParser.getKeyPatterns(),
                     readTimeout(reader, limits));
         } catch (IllegalArgumentException e) {
@@ -98,9 +102,9 @@ public record SearchDefinition(
      * Lets a gateway refuse queries that exceed a limit before any index node receives them. A small body costs the index
      * nodes little to refuse, so it is not compiled twice.
      */
-    public void checkQueries(int bodyLength, Schema schema, SearchLimits limits, long nowMillis) {
+    public void checkQueries(int bodyLength, Schema schema, SearchLimits limits, SearchTime now) {
         if (bodyLength > MAX_UNCHECKED_BODY_BYTES) {
-            QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), nowMillis);
+            QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), now);
             parser.parseQuery(query);
             parser.parseQuery(postFilter);
             rescores.forEach(rescore -> parser.parseQuery(rescore.query()));

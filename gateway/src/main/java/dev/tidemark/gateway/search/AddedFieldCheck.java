@@ -10,6 +10,7 @@ import dev.tidemark.mapping.StrictWaiver;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.SearchLimits;
 import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.query.dsl.SearchTime;
 import tools.jackson.databind.JsonNode;
 
 /** Refuses, with status 412, to treat a field as absent in {@code served} once another region serves a generation that has added it. */
@@ -49,10 +50,10 @@ record AddedFieldCheck(IndexMetadata index, Generation served) {
     }
 
     /** Compiles each part of {@code body} that can treat a field as absent. A sort, {@code collapse} and {@code suggest} cannot. */
-    void checkSearch(JsonNode body, SearchLimits limits, long nowMillis) {
+    void checkSearch(JsonNode body, SearchLimits limits, SearchTime now) {
         Schema schema = createSearchSchema();
-        SearchDefinition definition = SearchDefinition.parseSearch(body, schema, limits, nowMillis);
-        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), nowMillis);
+        SearchDefinition definition = SearchDefinition.parseSearch(body, schema, limits, now);
+        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), now);
         parser.parseQuery(definition.query());
         parser.parseQuery(definition.postFilter());
         definition.rescores().forEach(rescore -> parser.parseQuery(rescore.query()));

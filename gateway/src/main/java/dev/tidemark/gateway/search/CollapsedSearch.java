@@ -59,7 +59,7 @@ final class CollapsedSearch {
         this.searches = searches;
         this.body = body;
         definition = SearchDefinition.parseSearch(
-                body, searches.getSchema(), searches.limits(), searches.task().getNowMillis());
+                body, searches.getSchema(), searches.limits(), searches.task().createSearchTime());
         JsonObjectReader reader = new JsonObjectReader(collapse, "collapse", "x_content_parse_exception");
         fieldName = reader.getString("field");
         innerHits = reader.listNodes("inner_hits");

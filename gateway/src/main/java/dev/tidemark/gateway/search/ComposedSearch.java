@@ -99,7 +99,7 @@ final class ComposedSearch {
                         AddedFieldCheck.createCheck(searches.session(), indexName)
                                 .createSearchSchema(),
                         searches.limits().maxNestingDepth(),
-                        searches.task().getNowMillis())
+                        searches.task().createSearchTime())
                 .parseQuery(query);
         return LikedDocuments.insertSources(query, indexName, searches.task(), searches.session())
                 .thenCompose(resolvedQuery -> searches.inspectShards(id, resolvedQuery))

@@ -58,7 +58,7 @@ final class HybridSearch {
                 TopHitsSearches.removeTopHits(body).without("suggest"),
                 searches.getSchema(),
                 searches.limits(),
-                searches.task().getNowMillis());
+                searches.task().createSearchTime());
         if (!isRelevanceOrder(definition.sort()) || !definition.hitFields().id()) {
             throw reader.createError("cannot be combined with [sort], or with [stored_fields] of [_none_]");
         }

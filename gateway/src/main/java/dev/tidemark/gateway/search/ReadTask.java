@@ -7,6 +7,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.access.Access;
 import dev.tidemark.query.SourceFilter;
+import dev.tidemark.query.dsl.SearchTime;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -148,6 +149,10 @@ final class ReadTask {
     /** Returns the value of {@code now} in the request's date math. */
     long getNowMillis() {
         return nowMillis;
+    }
+
+    SearchTime createSearchTime() {
+        return new SearchTime(nowMillis);
     }
 
     /** Continues an earlier request, whose scores and matches can depend on its {@code nowMillis}. */

@@ -86,13 +86,13 @@ final class SearchOperation {
         Generation generation = session.getActiveGeneration(index);
 
         definition = SearchDefinition.parseSearch(
-                search.body(), Schema.of(generation.layout()), limits, task.getNowMillis());
+                search.body(), Schema.of(generation.layout()), limits, task.createSearchTime());
         task.checkSourceAccess(definition.hitFields().source());
         shards = index.listShards(generation);
         concreteIndexName = index.name();
         pendingMappingFilter = task.findPendingMappingFilter(index);
         addedFieldCheck = new AddedFieldCheck(index, generation);
-        definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());
+        definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.createSearchTime());
         long limit = definition.hitCountLimit();
         if (search.totalAsInteger()
                 && limit != SearchDefinition.EXACT_HIT_COUNT
@@ -120,7 +120,7 @@ final class SearchOperation {
     private void checkAddedFields() {
         roundLimits.checkDeadline();
         if (addedFieldCheck.mayRefuseSearches()) {
-            addedFieldCheck.checkSearch(search.body(), limits, task.getNowMillis());
+            addedFieldCheck.checkSearch(search.body(), limits, task.createSearchTime());
         }
     }
 

@@ -109,7 +109,7 @@ final class TopHitsSearches {
                 createBody(options),
                 searches.getSchema(),
                 searches.limits(),
-                searches.task().getNowMillis());
+                searches.task().createSearchTime());
     }
 
     static void checkSearchCount(long searchCount) {
@@ -154,7 +154,7 @@ final class TopHitsSearches {
             AggregationParser parser = new AggregationParser(
                     searches.getSchema(),
                     searches.limits().maxNestingDepth(),
-                    searches.task().getNowMillis());
+                    searches.task().createSearchTime());
             findTargets(
                     body,
                     parser.parseAggregations(reader, 0),

@@ -14,6 +14,7 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.mapping.Layouts;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.aggregation.AggregationParser;
+import dev.tidemark.query.dsl.SearchTime;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.Base64;
@@ -389,7 +390,7 @@ class SearchBudgetsTest {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        new AggregationParser(schema, 10, 0)
+        new AggregationParser(schema, 10, new SearchTime(0))
                 .parseAggregations(new JsonObjectReader(body, "search", "parsing_exception"), 0);
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(80_000_000);

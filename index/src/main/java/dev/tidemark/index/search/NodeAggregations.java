@@ -29,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 /** The aggregations of one search on an index node: a pass over the matches, and further ones for {@code global}. Not thread-safe. */
 final class NodeAggregations implements AggregationContext {
     private final QueryParser parser;
+    private final boolean hasRelativeBounds;
     private final Function<CachedShard, QueryPlanner> planners;
     private final BucketBudget bucketBudget;
     private final FetchBudget fetchBudget;
@@ -41,7 +42,7 @@ final class NodeAggregations implements AggregationContext {
     private final IdentityHashMap<Query, QueryPlans> earlierStatePlans = new IdentityHashMap<>(4);
 
     NodeAggregations(
-            QueryParser parser,
+            ParsedSearch parsed,
             Function<CachedShard, QueryPlanner> planners,
             SearchLimits limits,
             FetchBudget fetchBudget,
@@ -49,7 +50,8 @@ final class NodeAggregations implements AggregationContext {
             AggregationCache cache,
             boolean allowsLargeHistogramKeys) {
         this.allowsLargeHistogramKeys = allowsLargeHistogramKeys;
-        this.parser = parser;
+        parser = parsed.parser();
+        hasRelativeBounds = parsed.definition().aggregationsReadTime();
         this.planners = planners;
         bucketBudget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), limits.maxCollectedBuckets());
         this.fetchBudget = fetchBudget;
@@ -120,6 +122,11 @@ final class NodeAggregations implements AggregationContext {
     @Override
     public boolean allowsLargeHistogramKeys() {
         return allowsLargeHistogramKeys;
+    }
+
+    @Override
+    public boolean hasRelativeBounds() {
+        return hasRelativeBounds;
     }
 
     @Override

@@ -118,7 +118,7 @@ final class NodeSearch {
     private ShardSearchResponse executeQueries(Query query, @Nullable Query postFilter, HitOrder order) {
         KeyPattern.compilePatterns(search.keyPatterns(), deadline::throwIfExpired, fetchBudget::addWorkingBytes);
         NodeAggregations aggregations = new NodeAggregations(
-                parsed.parser(),
+                parsed,
                 this::getPlanner,
                 limits,
                 fetchBudget,

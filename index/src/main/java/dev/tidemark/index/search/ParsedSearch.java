@@ -9,6 +9,7 @@ import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.SearchLimits;
 import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.query.dsl.SearchTime;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ParsedSearch(
         Schema schema,
+        SearchTime time,
         SearchDefinition definition,
         QueryParser parser,
         Query query,
@@ -25,12 +27,14 @@ record ParsedSearch(
         HitOrder order) {
     static ParsedSearch parseRequest(ShardSearchRequest request, Layout layout, SearchLimits limits) {
         Schema schema = Schema.of(layout);
+        SearchTime time = new SearchTime(request.nowMillis());
         SearchDefinition search =
-                SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits, request.nowMillis());
-        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
+                SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits, time);
+        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), time);
         boolean onlyFetches = request.fetch() != null;
         return new ParsedSearch(
                 schema,
+                time,
                 search,
                 parser,
                 parser.parseQuery(onlyFetches ? null : search.query()),

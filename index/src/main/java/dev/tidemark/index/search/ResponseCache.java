@@ -1,6 +1,5 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.protocol.shard.ShardSearchResponse;
@@ -12,7 +11,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The responses to searches that repeat while their shards do not change, which under writes is for one tick. Its tables have
@@ -36,6 +34,9 @@ final class ResponseCache {
         }
     }
 
+    /** The result of an execution. One that {@code dependsOnTime} is not stored. */
+    record Result(ShardSearchResponse response, boolean dependsOnTime) {}
+
     /** An entry refers to no reader, so it keeps no tick's documents reachable, and only weakly to its layout, which can take megabytes. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Entry(
@@ -43,15 +44,7 @@ final class ResponseCache {
             long[] readerIds,
             WeakReference<Layout> layout,
             ShardSearchRequest request,
-            ShardSearchResponse response) {
-        boolean hasRequest(ShardSearchRequest other) {
-            return request.exhaustive() == other.exhaustive()
-                    && request.shards().equals(other.shards())
-                    && request.indexName().equals(other.indexName())
-                    && Objects.equals(request.pendingMappingFilter(), other.pendingMappingFilter())
-                    && Arrays.equals(request.body(), other.body());
-        }
-    }
+            ShardSearchResponse response) {}
 
     ResponseCache(long maxBytes) {
         Arrays.setAll(
@@ -69,9 +62,9 @@ final class ResponseCache {
      * @param readerIds the {@link CachedShard#getReaderId} of each shard of {@code request} that has documents
      */
     ShardSearchResponse getResponse(
-            ShardSearchRequest request, Layout layout, long[] readerIds, Supplier<ShardSearchResponse> search) {
+            ShardSearchRequest request, Layout layout, long[] readerIds, Supplier<Result> search) {
         if (request.fetch() != null) {
-            return search.get();
+            return search.get().response();
         }
         int hash = BitMixer.mix32(
                 Arrays.hashCode(request.body()) + request.shards().hashCode());
@@ -80,15 +73,17 @@ final class ResponseCache {
             if (entry != null
                     && entry.hash() == hash
                     && Arrays.equals(entry.readerIds(), readerIds)
-                    && entry.hasRequest(request)
+                    && entry.request().isRepeatedBy(request)
                     && Objects.equals(entry.layout().get(), layout)) {
                 hitCount.increment();
                 return entry.response();
             }
         }
-        ShardSearchResponse response = search.get();
-        maybeStoreEntry(new Entry(hash, readerIds, new WeakReference<>(layout), request, response));
-        return response;
+        Result result = search.get();
+        if (!result.dependsOnTime()) {
+            maybeStoreEntry(new Entry(hash, readerIds, new WeakReference<>(layout), request, result.response()));
+        }
+        return result.response();
     }
 
     private void maybeStoreEntry(Entry entry) {
@@ -100,24 +95,9 @@ final class ResponseCache {
         long byteCount = entry.request().body().length + entry.response().estimateHeapBytes();
         for (Table table : tables) {
             if (byteCount <= table.maxEntryBytes()) {
-                int slot = table.selectSlot(entry.hash());
-                Entry replaced = table.entries().get(slot);
-                if ((replaced != null && replaced.hasRequest(entry.request()))
-                        || !mayDependOnTime(Json.MAPPER.readTree(entry.request().body()))) {
-                    table.entries().set(slot, entry);
-                }
+                table.entries().set(table.selectSlot(entry.hash()), entry);
                 return;
             }
         }
-    }
-
-    /** The time is {@code now} in date math, the default origin of a decay, and the default seed of a random score. */
-    private static boolean mayDependOnTime(JsonNode json) {
-        if (json.isString()) {
-            return json.asString().contains("now");
-        }
-        return (json.has("scale") && !json.hasNonNull("origin"))
-                || (json.has("random_score") && !json.get("random_score").hasNonNull("seed"))
-                || json.valueStream().anyMatch(ResponseCache::mayDependOnTime);
     }
 }

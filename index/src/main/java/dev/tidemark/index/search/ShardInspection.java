@@ -11,6 +11,7 @@ import dev.tidemark.protocol.shard.ShardInspectRequest;
 import dev.tidemark.query.ReservingOutput;
 import dev.tidemark.query.SearchLimits;
 import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.query.dsl.SearchTime;
 import dev.tidemark.query.dsl.TermSuggester;
 import java.io.IOException;
 import java.util.List;
@@ -51,7 +52,8 @@ final class ShardInspection {
                     if (id == null) {
                         writeCandidates(TermSuggester.parseSuggesters(body, schema), searcher, deadline, generator);
                     } else {
-                        QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
+                        QueryParser parser =
+                                new QueryParser(schema, limits.maxNestingDepth(), new SearchTime(request.nowMillis()));
                         Query query = parser.parseQuery(body);
                         new UnmappedFieldCheck(List.of(view), request.hasPendingMappingFilter(), deadline)
                                 .checkPatterns(schema, parser.getFieldPatterns());

@@ -250,16 +250,11 @@ public final class ShardSearchService implements AutoCloseable {
             deadline.throwIfExpired();
             budget.reserveBody(request.body().length);
             try (CopyLeases.Lease _ = cache.openLease()) {
-                return new NodeSearch(
-                                request,
-                                parser.get(),
-                                views,
-                                segments,
-                                searchLimits,
-                                deadline,
-                                budget,
-                                aggregationCache)
+                ParsedSearch parsed = parser.get();
+                ShardSearchResponse response = new NodeSearch(
+                                request, parsed, views, segments, searchLimits, deadline, budget, aggregationCache)
                         .executeSearch();
+                return new ResponseCache.Result(response, parsed.time().wasRead());
             }
         });
     }

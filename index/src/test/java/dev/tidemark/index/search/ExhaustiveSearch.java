@@ -22,6 +22,7 @@ import dev.tidemark.protocol.shard.ShardSearchResponse;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.aggregation.PartialAggregate;
 import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.query.dsl.SearchTime;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -51,7 +52,7 @@ final class ExhaustiveSearch {
         SegmentCache disabledCache = new SegmentCache(ForcedPaths.createManager(0, () -> 0));
         ObjectNode json = (ObjectNode) Json.MAPPER.readTree(body.replace('\'', '"'));
         schema = Schema.of(views.getFirst().getLayout());
-        search = SearchDefinition.parseSearch(json.deepCopy(), schema, RandomShards.LIMITS, 0);
+        search = SearchDefinition.parseSearch(json.deepCopy(), schema, RandomShards.LIMITS, new SearchTime(0));
         HitOrder order = new SortParser(schema).parseOrder(search.sort(), search.searchAfter());
         int docCount = views.stream()
                 .mapToInt(view -> view.getSearcher().getIndexReader().numDocs())
@@ -113,7 +114,7 @@ final class ExhaustiveSearch {
     }
 
     private void collectAllMatches(List<Segment> segments) throws IOException {
-        QueryParser parser = new QueryParser(schema, RandomShards.LIMITS.maxNestingDepth(), 0);
+        QueryParser parser = new QueryParser(schema, RandomShards.LIMITS.maxNestingDepth(), new SearchTime(0));
         Query query = search.postFilter() == null
                 ? parser.parseQuery(search.query())
                 : HitSearch.addFilter(parser.parseQuery(search.query()), parser.parseQuery(search.postFilter()));

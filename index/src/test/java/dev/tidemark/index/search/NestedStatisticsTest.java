@@ -13,6 +13,7 @@ import dev.tidemark.index.view.ShardView;
 import dev.tidemark.mapping.NestedMapping;
 import dev.tidemark.mapping.Schema;
 import dev.tidemark.query.dsl.QueryParser;
+import dev.tidemark.query.dsl.SearchTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ class NestedStatisticsTest {
     void checksTheDeadlineWithinALargeObject(@TempDir Path directory) throws IOException {
         byte[] source = ("{\"v\": {\"color\": \"" + "red ".repeat(20_000) + "\"}}").getBytes(UTF_8);
         String phrase = "{\"match_phrase\": {\"v.color\": \"" + "red ".repeat(200) + "\"}}";
-        Query query = new QueryParser(Schema.of(LAYOUT), 10, 0)
+        Query query = new QueryParser(Schema.of(LAYOUT), 10, new SearchTime(0))
                 .parseQuery(Json.MAPPER.readTree("{\"nested\": {\"path\": \"v\", \"query\": " + phrase + "}}"));
         AtomicInteger checkCount = new AtomicInteger();
         try (var replica = new ReplicaFixture(directory, LAYOUT, new AccessPathManager.Limits(1 << 30, 1 << 30))) {

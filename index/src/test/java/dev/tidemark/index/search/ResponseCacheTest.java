@@ -14,8 +14,6 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseCacheTest {
     private static final String BODY = "{'query': {'term': {'brand': 'Aa'}}}";
@@ -23,6 +21,7 @@ class ResponseCacheTest {
     private final ResponseCache cache = new ResponseCache(4 << 20);
     private Layout layout = RandomShards.LAYOUT;
     private int hitByteCount = 100;
+    private boolean dependsOnTime;
 
     private static ShardSearchRequest createRequest(String indexName, String body, boolean exhaustive) {
         return new ShardSearchRequest(
@@ -30,12 +29,9 @@ class ResponseCacheTest {
     }
 
     private ShardSearchResponse getResponse(ShardSearchRequest request, long... readerIds) {
-        return cache.getResponse(
-                request,
-                layout,
-                readerIds,
-                () -> new ShardSearchResponse(
-                        1, true, 1, List.of(new byte[8]), List.of(new byte[hitByteCount]), new byte[0], List.of()));
+        ShardSearchResponse response = new ShardSearchResponse(
+                1, true, 1, List.of(new byte[8]), List.of(new byte[hitByteCount]), new byte[0], List.of());
+        return cache.getResponse(request, layout, readerIds, () -> new ResponseCache.Result(response, dependsOnTime));
     }
 
     /** A response is stored at its search's second execution. */
@@ -60,6 +56,17 @@ class ResponseCacheTest {
                                 0, 0, "items", List.of(), request.body(), 0, false, pendingFilter, true, null),
                         1,
                         2));
+        assertThat(repeatSearch(BODY))
+                .isNotSameAs(getResponse(
+                        new ShardSearchRequest(0, 0, "items", List.of(), request.body(), 0, false, null, false, null),
+                        1,
+                        2));
+        assertThat(repeatSearch(BODY))
+                .isSameAs(getResponse(
+                        new ShardSearchRequest(
+                                1, 2, "items", List.of(), request.body().clone(), 3, false),
+                        1,
+                        2));
         // The two bodies have the same hash.
         assertThat(repeatSearch(BODY))
                 .isNotSameAs(getResponse(createRequest("items", BODY.replace("Aa", "BB"), false), 1, 2));
@@ -71,16 +78,10 @@ class ResponseCacheTest {
         assertThat(getResponse(request, 1, 2)).isNotSameAs(response);
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "{'query': {'range': {'created': {'gte': 'now-1d'}}}}",
-                "{'aggs': {'a': {'date_range': {'field': 'created', 'ranges': [{'to': '\\u006eow'}]}}}}",
-                "{'query': {'function_score': {'random_score': {}}}}",
-                "{'query': {'function_score': {'functions': [{'exp': {'created': {'scale': '1d'}}}]}}}"
-            })
-    void storesNoResponseThatDependsOnTheTime(String body) {
-        repeatSearch(body);
+    @Test
+    void storesNoResponseThatDependsOnTheTime() {
+        dependsOnTime = true;
+        repeatSearch(BODY);
         assertThat(cache.getHitCount()).isZero();
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.protocol.shard;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.query.SourceFilter;
 import dev.tidemark.transport.Request;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,25 @@ public record ShardSearchRequest(
                 pendingMappingFilter,
                 allowsLargeHistogramKeys,
                 newFetch);
+    }
+
+    /**
+     * Returns whether {@code other} differs at most in {@code searchId}, {@code watermark} and {@code nowMillis}. It uses the
+     * record's own equality, so it also compares any component that is added later.
+     */
+    public boolean isRepeatedBy(ShardSearchRequest other) {
+        return Arrays.equals(body, other.body)
+                && other.equals(new ShardSearchRequest(
+                        other.searchId,
+                        other.watermark,
+                        indexName,
+                        shards,
+                        other.body,
+                        other.nowMillis,
+                        exhaustive,
+                        pendingMappingFilter,
+                        allowsLargeHistogramKeys,
+                        fetch));
     }
 
     @Override

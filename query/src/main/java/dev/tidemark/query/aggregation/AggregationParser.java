@@ -12,6 +12,7 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.mapping.StoredDocuments;
 import dev.tidemark.query.dsl.DateMath;
 import dev.tidemark.query.dsl.FieldPatterns;
+import dev.tidemark.query.dsl.SearchTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,12 +26,12 @@ public final class AggregationParser {
 
     private final Schema schema;
     private final int maxDepth;
-    private final long nowMillis;
+    private final SearchTime now;
     private final List<KeyPattern> keyPatterns = new ArrayList<>();
     private int aggregationCount;
 
-    public AggregationParser(Schema schema, int maxDepth, long nowMillis) {
-        this.nowMillis = nowMillis;
+    public AggregationParser(Schema schema, int maxDepth, SearchTime now) {
+        this.now = now;
         this.schema = schema;
         this.maxDepth = maxDepth;
     }
@@ -157,7 +158,7 @@ public final class AggregationParser {
         DateMath dateMath = new DateMath(
                 format == null ? values.dateMath().format() : DateFormat.parseFormat(format),
                 DateMath.readZone(parameters),
-                nowMillis);
+                now);
         String missing = parameters.findString("missing");
         return new NumericValues(
                 values.fieldName(),
@@ -188,6 +189,6 @@ public final class AggregationParser {
     }
 
     private DateMath createDateMath(DateFormat format) {
-        return new DateMath(format, ZoneOffset.UTC, nowMillis);
+        return new DateMath(format, ZoneOffset.UTC, now);
     }
 }

@@ -12,10 +12,9 @@ import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Evaluates the dates of a query, such as {@code now-1d/d} and {@code 2026-01-31||+1M}. */
-public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+public record DateMath(DateFormat format, ZoneId zone, SearchTime now) {
     private static final int MAX_OPERATIONS_LENGTH = 1024;
     private static final Pattern OPERATION = Pattern.compile("(?:/|([+-])(\\d{0,9}))([yMwdhHms])");
 
@@ -27,16 +26,12 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
         }
     }
 
-    static boolean isRelative(@Nullable String text) {
-        return text != null && text.startsWith("now");
-    }
-
     /** Returns the first millisecond that {@code text} denotes, or the last one if {@code roundUp} is set. */
     public long evaluateMillis(String text, boolean roundUp) {
         try {
             int separator = text.indexOf("||");
-            if (isRelative(text)) {
-                return applyOperations(nowMillis, text.substring("now".length()), roundUp);
+            if (text.startsWith("now")) {
+                return applyOperations(now.readMillis(), text.substring("now".length()), roundUp);
             }
             return separator < 0
                     ? format.parseMillis(text, roundUp, zone)

@@ -40,8 +40,7 @@ final class FieldQueries {
 
     final QueryBudget budget = new QueryBudget();
     final FieldPatterns patterns = new FieldPatterns();
-    private final long nowMillis;
-    private boolean hasRelativeDates;
+    private final SearchTime now;
 
     /** One end of a range; {@code value} is null if it is open. A {@code scaled_float} rounds it, unless it is {@code exact}. */
     record Bound(@Nullable String value, boolean inclusive, boolean exact) {
@@ -50,12 +49,12 @@ final class FieldQueries {
         }
     }
 
-    FieldQueries(long nowMillis) {
-        this.nowMillis = nowMillis;
+    FieldQueries(SearchTime searchTime) {
+        now = searchTime.createChild();
     }
 
     boolean hasRelativeDates() {
-        return hasRelativeDates;
+        return now.wasRead();
     }
 
     Query createTermQuery(FieldMapping field, String value) {
@@ -181,7 +180,7 @@ final class FieldQueries {
                                 new DateMath(
                                         format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format),
                                         zone,
-                                        nowMillis)));
+                                        now)));
             case GeoPointMapping _ -> throw createTypeError(field, "range");
             default ->
                 new TermRangeQuery(
@@ -228,11 +227,10 @@ final class FieldQueries {
     /** A date without a time stands for a range of milliseconds. */
     private NumericRange encodeValue(NumericMapping field, String value) {
         Bound bound = new Bound(value, true);
-        return encodeRange(field, bound, bound, new DateMath(field.getDateFormat(), ZoneOffset.UTC, nowMillis));
+        return encodeRange(field, bound, bound, new DateMath(field.getDateFormat(), ZoneOffset.UTC, now));
     }
 
     private NumericRange encodeRange(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
-        hasRelativeDates |= DateMath.isRelative(lower.value()) || DateMath.isRelative(upper.value());
         // The encoding is dense and preserves order, so an exclusive bound is the adjacent encoded value.
         long minimum = lower.value() == null
                 ? Long.MIN_VALUE

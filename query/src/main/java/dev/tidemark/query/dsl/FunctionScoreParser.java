@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Compiles {@code function_score}, {@code script_score} and {@code boosting}. {@code clauseParser} compiles their inner queries. */
-record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Function<JsonNode, Query> clauseParser) {
+record FunctionScoreParser(Schema schema, SearchTime now, QueryBudget budget, Function<JsonNode, Query> clauseParser) {
     private static final String ERROR_TYPE = "parsing_exception";
     private static final List<String> FUNCTION_TYPES =
             List.of("field_value_factor", "random_score", "script_score", "gauss", "exp", "linear");
@@ -137,7 +137,7 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
                 "field", seed == null ? StoredDocuments.CONTENT_SEQ_NO_FIELD : StoredDocuments.ID_FIELD);
         boolean numeric = name.equals(StoredDocuments.CONTENT_SEQ_NO_FIELD)
                 || !(name.equals(StoredDocuments.ID_FIELD) || resolveField(name) instanceof KeywordMapping);
-        return new RandomScore(name, numeric, seed == null ? nowMillis : HashRange.hashId(seed));
+        return new RandomScore(name, numeric, seed == null ? now.readMillis() : HashRange.hashId(seed));
     }
 
     private ValueFunction parseDecay(String type, JsonObjectReader body) {
@@ -156,7 +156,7 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
             }
             case NumericMapping date
             when date.getType() == NumericType.DATE -> {
-                long millis = new DateMath(date.getDateFormat(), ZoneOffset.UTC, nowMillis)
+                long millis = new DateMath(date.getDateFormat(), ZoneOffset.UTC, now)
                         .evaluateMillis(reader.getString("origin", "now"), false);
                 origin = new DecayFunction.NumericOrigin(NumericType.DATE, (double) millis);
                 distanceParser = text -> (double) Units.parseDateDistance(text).toMillis();

@@ -64,17 +64,17 @@ public final class QueryParser {
 
     private final Schema schema;
     private final int maxDepth;
-    private final long nowMillis;
+    private final SearchTime now;
     private final FieldQueries fieldQueries;
 
-    public QueryParser(Schema schema, int maxDepth, long nowMillis) {
-        this(schema, maxDepth, nowMillis, new FieldQueries(nowMillis));
+    public QueryParser(Schema schema, int maxDepth, SearchTime now) {
+        this(schema, maxDepth, now, new FieldQueries(now));
     }
 
-    private QueryParser(Schema schema, int maxDepth, long nowMillis, FieldQueries fieldQueries) {
+    private QueryParser(Schema schema, int maxDepth, SearchTime now, FieldQueries fieldQueries) {
         this.schema = schema;
         this.maxDepth = maxDepth;
-        this.nowMillis = nowMillis;
+        this.now = now;
         this.fieldQueries = fieldQueries;
     }
 
@@ -82,7 +82,7 @@ public final class QueryParser {
         return schema;
     }
 
-    /** Returns whether the matches of a query that this parser has returned depend on {@code nowMillis}. */
+    /** Returns whether the matches of a query that this parser has returned depend on {@code now}. */
     public boolean hasRelativeDates() {
         return fieldQueries.hasRelativeDates();
     }
@@ -212,14 +212,12 @@ public final class QueryParser {
         }
         return new NestedQuery(
                 nested,
-                new QueryParser(schema.withScope(nested), maxDepth, nowMillis, fieldQueries)
-                        .parseClause(clause, depth + 1),
+                new QueryParser(schema.withScope(nested), maxDepth, now, fieldQueries).parseClause(clause, depth + 1),
                 NestedQuery.ScoreAggregate.valueOf(scoreMode.toUpperCase(Locale.ROOT)));
     }
 
     private FunctionScoreParser createFunctionParser(int depth) {
-        return new FunctionScoreParser(
-                schema, nowMillis, fieldQueries.budget, clause -> parseClause(clause, depth + 1));
+        return new FunctionScoreParser(schema, now, fieldQueries.budget, clause -> parseClause(clause, depth + 1));
     }
 
     private Query parseMatch(String type, JsonObjectReader body, MatchOptions.Mode mode) {

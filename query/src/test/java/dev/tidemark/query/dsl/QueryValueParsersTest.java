@@ -32,7 +32,7 @@ class QueryValueParsersTest {
     void roundsToAnIntervalThatContainsTheDate(
             @ForAll @LongRange(max = MAX_MILLIS) long millis, @ForAll @IntRange(max = 6) int unitIndex) {
         char unit = "yMwdhms".charAt(unitIndex);
-        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneId.of("Europe/Berlin"), millis);
+        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneId.of("Europe/Berlin"), new SearchTime(millis));
         long first = math.evaluateMillis("now/" + unit, false);
         long last = math.evaluateMillis("now/" + unit, true);
 
@@ -46,7 +46,7 @@ class QueryValueParsersTest {
             @ForAll @LongRange(max = MAX_MILLIS) long millis,
             @ForAll @IntRange(max = 9_999) int days,
             @ForAll @IntRange(max = 9_999) int minutes) {
-        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, millis);
+        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, new SearchTime(millis));
 
         assertThat(math.evaluateMillis("now+" + days + "d-" + minutes + "m", false))
                 .isEqualTo(millis + days * 86_400_000L - minutes * 60_000L);
@@ -70,7 +70,7 @@ class QueryValueParsersTest {
 
     @Property(tries = 20)
     void limitsDateMathLength(@ForAll @IntRange(min = 513, max = 5_000) int operationCount) {
-        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, 0);
+        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, new SearchTime(0));
 
         assertThat(math.evaluateMillis("now" + "+s".repeat(512), false)).isEqualTo(512_000);
         assertThatThrownBy(() -> math.evaluateMillis("now" + "+s".repeat(operationCount), false))
@@ -80,7 +80,7 @@ class QueryValueParsersTest {
 
     @Property(tries = 3_000)
     void parsesAnyTextOrGivesStatus400(@ForAll("generateText") String text) {
-        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, 0);
+        DateMath math = new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, new SearchTime(0));
         assertSuccessOrStatus400(() -> math.evaluateMillis(text, true));
         assertSuccessOrStatus400(() -> computeMinimum(3, text));
         assertSuccessOrStatus400(

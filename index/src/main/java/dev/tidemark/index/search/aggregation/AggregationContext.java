@@ -14,6 +14,9 @@ public interface AggregationContext {
     /** Returns whether the search's query, or a filter that has been parsed, compares a field with {@code now}. */
     boolean hasRelativeDates();
 
+    /** Returns whether the search's aggregations, apart from their filters, depend on {@code now}. */
+    boolean hasRelativeBounds();
+
     /** Returns whether the gateway can read the key of a bucket that is 2^62 or more intervals from the offset. */
     boolean allowsLargeHistogramKeys();
 

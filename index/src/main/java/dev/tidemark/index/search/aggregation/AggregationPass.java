@@ -34,8 +34,6 @@ public final class AggregationPass {
     /** Testing a changed document against the query costs at least as much as collecting this many matches. */
     private static final int MATCHES_PER_TESTED_CHANGE = 6;
 
-    private static final String RELATIVE_DATE_PREFIX = "\"now";
-
     private final List<Aggregation> aggregations;
     private final Query query;
     private final KeySources keySources;
@@ -77,7 +75,7 @@ public final class AggregationPass {
                                 .toList()
                         : List.of(),
                 keySources.listNumberingIds());
-        boolean cached = !aggregationsJson.contains(RELATIVE_DATE_PREFIX)
+        boolean cached = !context.hasRelativeBounds()
                 && cache.admitSearch(candidate)
                 && aggregations.stream().allMatch(Aggregation::isCacheable)
                 && !ShardDependentQuery.hasShardDependentMatches(query);
