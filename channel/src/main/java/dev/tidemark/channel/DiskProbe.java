@@ -4,12 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tidemark.core.runtime.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IORunnable;
@@ -29,8 +29,7 @@ public final class DiskProbe implements AutoCloseable {
     /** A disk with less free space takes the probe's file, but no segment of a log. */
     private static final long MIN_FREE_BYTES = 8L << 20;
 
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("disk-probe").daemon().factory());
+    private final ScheduledExecutorService executor = Threads.createScheduledPool("disk-probe", 1);
     private final long timeoutNanos;
     private volatile long lastEndNanos = System.nanoTime();
     private volatile boolean lastWriteFailed;

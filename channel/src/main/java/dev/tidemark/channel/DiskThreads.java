@@ -1,9 +1,7 @@
 package dev.tidemark.channel;
 
+import dev.tidemark.core.runtime.Threads;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Creates the executor on which a role's segment log blocks. */
 public final class DiskThreads {
@@ -12,14 +10,7 @@ public final class DiskThreads {
     private DiskThreads() {}
 
     /** The callers bound the queue: one write per log, one read per subscription. Discards tasks after shutdown. */
-    public static ExecutorService createExecutor(String namePrefix) {
-        return new ThreadPoolExecutor(
-                THREAD_COUNT,
-                THREAD_COUNT,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+    public static ExecutorService createExecutor(String name) {
+        return Threads.createPool(name, THREAD_COUNT);
     }
 }

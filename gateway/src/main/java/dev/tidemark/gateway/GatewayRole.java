@@ -4,6 +4,7 @@ import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Setting;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.core.settings.ChannelSettings;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.core.settings.HomeSettings;
@@ -42,7 +43,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import org.apache.lucene.search.IndexSearcher;
 
@@ -58,13 +58,13 @@ public final class GatewayRole implements AutoCloseable {
                 return HomeSettings.REPLACE_AFTER.parser().apply(text);
             }));
 
-    private final ExecutorService workers = createWorkers("http-worker-", 1);
+    private final ExecutorService workers = createWorkers("http-worker", 1);
 
     /** A read can occupy a worker for its whole timeout, which must not delay writes. */
-    private final ExecutorService readWorkers = createWorkers("read-worker-", 1);
+    private final ExecutorService readWorkers = createWorkers("read-worker", 1);
 
     /** Consumers that catch up would use every core, so they get a quarter. */
-    private final ExecutorService changeWorkers = createWorkers("change-worker-", 4);
+    private final ExecutorService changeWorkers = createWorkers("change-worker", 4);
 
     private final ChangeRoutes changes;
     private final VerifyRoutes verification;
@@ -108,7 +108,7 @@ public final class GatewayRole implements AutoCloseable {
                 address,
                 routes,
                 context.settings(),
-                context.getHeapBudget(),
+                context.resources().getMemory(),
                 workers,
                 readWorkers,
                 context.metrics());
@@ -119,10 +119,8 @@ public final class GatewayRole implements AutoCloseable {
         return new GatewayRole(context, home, RegionReadExecutor.start(context, home, ForkJoinPool.commonPool()));
     }
 
-    private static ExecutorService createWorkers(String namePrefix, int coresPerThread) {
-        return Executors.newFixedThreadPool(
-                Math.max(2, Runtime.getRuntime().availableProcessors() / coresPerThread),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    private static ExecutorService createWorkers(String name, int coresPerThread) {
+        return Threads.createPool(name, Math.max(2, Runtime.getRuntime().availableProcessors() / coresPerThread));
     }
 
     int getPort() {

@@ -1,11 +1,11 @@
 package dev.tidemark.home;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.runtime.Threads;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,8 +24,7 @@ final class DiskSpaceMonitor implements AutoCloseable {
     private final Supplier<Catalog> catalogSupplier;
 
     /** A thread of its own, because a disk that hangs blocks the measurement. */
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("home-disk-monitor").daemon().factory());
+    private final ScheduledExecutorService executor = Threads.createScheduledPool("home-disk-monitor", 1);
 
     private String lastWarning = "";
     private long lastWarningNanos;

@@ -49,7 +49,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     private final long startNanos = System.nanoTime();
     private final NodeResources resources;
-    private final ExecutorService positionExecutor = DiskThreads.createExecutor("index-position-disk-");
+    private final ExecutorService positionExecutor = DiskThreads.createExecutor("index-position-disk");
     private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
     private final LuceneNodeStorage storage;
     private final DiskProbe diskProbe;

@@ -41,9 +41,9 @@ public final class RelayRole implements AutoCloseable {
      * @param readPointContext has another event loop, so that a search never waits behind the streams
      */
     public static RelayRole start(RoleContext context, RoleContext readPointContext, Path directory) {
-        ExecutorService logExecutor = DiskThreads.createExecutor("relay-log-disk-");
+        ExecutorService logExecutor = DiskThreads.createExecutor("relay-log-disk");
         // The register has its own threads, so that a search never waits behind a replay from the log.
-        ExecutorService registerExecutor = DiskThreads.createExecutor("relay-register-disk-");
+        ExecutorService registerExecutor = DiskThreads.createExecutor("relay-register-disk");
         Disk registerDisk = new FileDisk(directory.resolve("read-point"));
         DiskProbe diskProbe = new DiskProbe(directory);
         RelayRole role = start(

@@ -87,7 +87,7 @@ public final class HomeChannel implements AutoCloseable {
 
     /** Recovers the log from {@code directory} and starts serving it. Blocks. */
     public static HomeChannel open(RoleContext context, Path directory) {
-        ExecutorService diskExecutor = DiskThreads.createExecutor("home-channel-disk-");
+        ExecutorService diskExecutor = DiskThreads.createExecutor("home-channel-disk");
         return new HomeChannel(context, new FileDisk(directory), diskExecutor, diskExecutor::shutdown);
     }
 

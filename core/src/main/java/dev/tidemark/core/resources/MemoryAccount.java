@@ -2,12 +2,13 @@ package dev.tidemark.core.resources;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.ThreadEventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import java.time.Duration;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,11 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes in use of one {@link MemoryPool}, and the reservations that wait for them. Those are granted in the order of
- * arrival, urgent ones first, and need no thread to wait. It takes no lock while none waits. Thread-safe.
+ * arrival, urgent ones first, and need no thread to wait. In a refusable pool, each arrival applies the {@link DelayLimit}.
+ * It takes no lock while none waits. Thread-safe.
  */
 public final class MemoryAccount {
-    /** The wait after which a reservation of a refusable pool fails. */
-    static final Duration MAX_WAIT = Duration.ofSeconds(5);
+    /** It never receives a task, so it has no thread. */
+    static final EventLoop STANDALONE_CLOCK = new ThreadEventLoop("clock");
 
     private record Waiter(MemoryReservation reservation, long byteCount, boolean urgent, long arrivalNanos) {}
 
@@ -36,7 +38,7 @@ public final class MemoryAccount {
 
     // Guarded by this.
     private final List<Waiter> waiters = new ArrayList<>();
-    private boolean expiryScheduled;
+    private final DelayLimit delayLimit;
 
     /** The size of {@link #waiters}. A thread writes it or {@link #usedBytes}, and then reads the other, so none misses a grant. */
     private volatile int waitingCount;
@@ -45,6 +47,7 @@ public final class MemoryAccount {
         this.pool = pool;
         this.limitBytes = limitBytes;
         this.loop = loop;
+        delayLimit = new DelayLimit(loop);
         Tags tags = Tags.of("pool", getName());
         waitTimer = metrics.timer("tidemark.memory.wait", tags);
         refusalCounter = metrics.counter("tidemark.memory.refused", tags);
@@ -57,6 +60,11 @@ public final class MemoryAccount {
         Gauge.builder("tidemark.memory.waiting", this, MemoryAccount::getWaitingCount)
                 .tags(tags)
                 .register(metrics);
+    }
+
+    /** Creates an account without metrics, for work outside a node. */
+    public static MemoryAccount createStandalone(MemoryPool pool, long limitBytes) {
+        return new MemoryAccount(pool, limitBytes, STANDALONE_CLOCK, new CompositeMeterRegistry());
     }
 
     public long getLimitBytes() {
@@ -85,7 +93,7 @@ public final class MemoryAccount {
 
     /**
      * Returns without blocking a reservation that is granted or waits, and must be closed either way. One beyond the limit
-     * takes the whole pool. If the pool is refusable, the grant fails with status 429 after {@link #MAX_WAIT}.
+     * takes the whole pool. If the pool is refusable, the grant fails with status 429 in an overload.
      */
     public MemoryReservation reserveMemory(long byteCount) {
         return reserveMemory(byteCount, false);
@@ -98,15 +106,14 @@ public final class MemoryAccount {
             return new MemoryReservation(this, boundedBytes, MemoryReservation.GRANTED);
         }
         MemoryReservation reservation = new MemoryReservation(this, 0, new CompletableFuture<>());
+        List<Waiter> shed;
         synchronized (this) {
+            shed = pool.isRefusable() ? removeLateWaiters() : List.of();
             waiters.add(new Waiter(reservation, boundedBytes, urgent, loop.getNanoTime()));
             waiters.sort(Comparator.comparing(waiter -> !waiter.urgent()));
             waitingCount = waiters.size();
-            if (pool.isRefusable() && !expiryScheduled) {
-                expiryScheduled = true;
-                loop.schedule(MAX_WAIT, this::expireWaiters);
-            }
         }
+        shed.forEach(this::refuseWaiter);
         grantWaiters();
         return reservation;
     }
@@ -159,29 +166,29 @@ public final class MemoryAccount {
         }
     }
 
-    private void expireWaiters() {
-        long expiredArrivalNanos = loop.getNanoTime() - loop.scaleTimeout(MAX_WAIT.toNanos());
-        List<Waiter> expired;
-        synchronized (this) {
-            expired = waiters.stream()
-                    .filter(waiter -> waiter.arrivalNanos() - expiredArrivalNanos <= 0)
-                    .toList();
-            waiters.removeAll(expired);
-            expiryScheduled = !waiters.isEmpty();
-            waiters.stream()
-                    .mapToLong(waiter -> waiter.arrivalNanos() - expiredArrivalNanos)
-                    .min()
-                    .ifPresent(delayNanos -> loop.schedule(Duration.ofNanos(delayNanos), this::expireWaiters));
+    private synchronized List<Waiter> removeLateWaiters() {
+        long nowNanos = loop.getNanoTime();
+        delayLimit.recordDelay(
+                nowNanos, waiters.isEmpty() ? 0 : nowNanos - waiters.getFirst().arrivalNanos());
+        if (!delayLimit.isOverloaded(nowNanos)) {
+            return List.of();
         }
-        refusalCounter.increment(expired.size());
-        for (Waiter waiter : expired) {
-            waiter.reservation()
-                    .failGrant(ApiException.rejected("the request waited for over "
-                            + (loop.getNanoTime() - waiter.arrivalNanos()) / 1_000_000
-                            + " ms for a node's memory pool ["
-                            + getName() + "]"));
+        List<Waiter> shed = new ArrayList<>();
+        double waitingBytes = waiters.stream().mapToDouble(Waiter::byteCount).sum();
+        while (waitingBytes > (double) DelayLimit.BACKLOG_FACTOR * limitBytes
+                && delayLimit.isLate(nowNanos - waiters.getFirst().arrivalNanos())) {
+            shed.add(waiters.removeFirst());
+            waitingBytes -= (double) shed.getLast().byteCount();
         }
-        grantWaiters();
+        return shed;
+    }
+
+    private void refuseWaiter(Waiter waiter) {
+        refusalCounter.increment();
+        waiter.reservation()
+                .failGrant(ApiException.rejected(
+                        "the memory pool [" + getName() + "] of a node is overloaded: the request waited for "
+                                + (loop.getNanoTime() - waiter.arrivalNanos()) / 1_000_000 + " ms"));
     }
 
     private String getName() {

@@ -58,14 +58,18 @@ public final class MemoryReservation implements AutoCloseable {
         account.addBytes(addedBytes);
     }
 
-    /** Moves {@code movedBytes} to a new reservation, for a result that outlives the task that has built it. */
-    public synchronized MemoryReservation splitReservation(long movedBytes) {
-        if (movedBytes > byteCount) {
-            throw new IllegalArgumentException(
-                    "movedBytes " + movedBytes + " exceeds the reservation of " + byteCount + " bytes");
+    /** Moves {@code movedBytes} to {@code target}, an open reservation of the same account that outlives this one. */
+    public void transferBytes(long movedBytes, MemoryReservation target) {
+        synchronized (this) {
+            if (movedBytes > byteCount) {
+                throw new IllegalStateException(
+                        "movedBytes " + movedBytes + " exceeds the rest of the reservation, " + byteCount + " bytes");
+            }
+            byteCount -= movedBytes;
         }
-        byteCount -= movedBytes;
-        return new MemoryReservation(account, movedBytes, GRANTED);
+        synchronized (target) {
+            target.byteCount += movedBytes;
+        }
     }
 
     /** Releases the bytes, or ends the wait for them. It is idempotent. */

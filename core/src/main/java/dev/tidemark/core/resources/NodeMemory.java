@@ -1,12 +1,14 @@
 package dev.tidemark.core.resources;
 
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.HeapBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -28,6 +30,16 @@ public final class NodeMemory {
             MeterRegistry poolMetrics = roles.contains(pool.getRole()) ? metrics : new CompositeMeterRegistry();
             accounts.put(pool, new MemoryAccount(pool, pool.computeLimitBytes(capacity), loop, poolMetrics));
         }
+    }
+
+    /** Creates accounts without metrics, for work outside a node. */
+    public static NodeMemory createStandalone(HeapBudget heap, Settings settings) {
+        return new NodeMemory(
+                MemoryAccount.STANDALONE_CLOCK,
+                List.of(),
+                MemoryPool.Capacity.ofProcess(heap, settings),
+                HeapPressure.PROCESS,
+                new CompositeMeterRegistry());
     }
 
     public MemoryAccount getAccount(MemoryPool pool) {

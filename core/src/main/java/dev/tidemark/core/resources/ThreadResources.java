@@ -6,6 +6,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.core.runtime.Threads;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;

@@ -3,7 +3,6 @@ package dev.tidemark.core.runtime;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,10 +22,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     public ThreadEventLoop(String threadName, int timerScale) {
         this.timerScale = timerScale;
-        executor = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-        executor.setRemoveOnCancelPolicy(true);
-        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        executor = Threads.createScheduledPool(threadName, 1);
     }
 
     @Override

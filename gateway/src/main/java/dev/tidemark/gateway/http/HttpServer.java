@@ -2,8 +2,9 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.runtime.HeapBudget;
-import dev.tidemark.core.runtime.HeapBudget.Pool;
+import dev.tidemark.core.resources.MemoryPool;
+import dev.tidemark.core.resources.NodeMemory;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.core.settings.SearchSettings;
 import dev.tidemark.transport.netty.Sockets;
@@ -34,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,8 +58,7 @@ public final class HttpServer implements AutoCloseable {
     private final EventLoopGroup acceptorThread;
 
     /** Has a thread of its own, so that no request can delay the revocation of a key. */
-    private final ScheduledExecutorService keyReloader = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("api-key-reloader").daemon().factory());
+    private final ScheduledExecutorService keyReloader = Threads.createScheduledPool("api-key-reloader", 1);
 
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final int maxConnectionCount;
@@ -79,12 +78,13 @@ public final class HttpServer implements AutoCloseable {
             InetSocketAddress address,
             List<Route> routes,
             Settings settings,
-            HeapBudget heap,
+            NodeMemory memory,
             Executor workers,
             Executor readWorkers,
             MeterRegistry registry) {
         RequestBudget budget = new RequestBudget(
-                heap.getBytes(Pool.HTTP_BODIES, settings, GatewaySettings.MEMORY_RATIO),
+                memory.getAccount(MemoryPool.HTTP_REQUESTS),
+                memory.getHeapPressure(),
                 settings.get(GatewaySettings.MAX_REQUEST_COUNT));
         long maxRequestBytes = Math.min(settings.get(CoreSettings.MAX_REQUEST_BYTES), Integer.MAX_VALUE - 8);
         sslContext = NodeCertificate.loadCertificate(settings, nodeName)

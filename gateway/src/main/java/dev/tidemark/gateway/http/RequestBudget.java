@@ -2,31 +2,35 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.resources.HeapPressure;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryReservation;
 import dev.tidemark.core.settings.GatewaySettings;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the count and the memory of all requests in flight, from their header to the end of their response. */
 final class RequestBudget {
     /** Requests over this size cannot use the last eighth of the budget, so that bulk loads leave room for searches. */
     private static final long SMALL_REQUEST_BYTES = 64 * 1024;
 
+    private final MemoryAccount account;
+    private final HeapPressure heapPressure;
     private final long maxBytes;
     private final int maxRequestCount;
-    private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger requestCount = new AtomicInteger();
 
     // Guarded by this.
     private long lowPriorityBytes;
     private int lowPriorityCount;
 
-    RequestBudget(long maxBytes, int maxRequestCount) {
-        this.maxBytes = maxBytes;
+    RequestBudget(MemoryAccount account, HeapPressure heapPressure, int maxRequestCount) {
+        this.account = account;
+        this.heapPressure = heapPressure;
+        maxBytes = account.getLimitBytes();
         this.maxRequestCount = maxRequestCount;
     }
 
     long getUsedBytes() {
-        return usedBytes.get();
+        return account.getUsedBytes();
     }
 
     int getRequestCount() {
@@ -35,7 +39,11 @@ final class RequestBudget {
 
     /** Admits a request that announces {@code contentLength} bytes, which count only as they arrive. */
     Reservation admitRequest(long contentLength) {
-        checkBytes(contentLength, usedBytes.get() + contentLength);
+        long totalBytes = getUsedBytes() + contentLength;
+        if (totalBytes > computeLimit(contentLength)) {
+            throw createRefusal(contentLength, totalBytes);
+        }
+        checkFreeHeap(contentLength, totalBytes);
         if (requestCount.incrementAndGet() > maxRequestCount) {
             requestCount.decrementAndGet();
             throw ApiException.rejected("the gateway has reached [" + GatewaySettings.MAX_REQUEST_COUNT.key() + "] of ["
@@ -44,18 +52,24 @@ final class RequestBudget {
         return new Reservation();
     }
 
-    private void checkBytes(long requestBytes, long totalBytes) {
-        long limit = requestBytes <= SMALL_REQUEST_BYTES ? maxBytes : maxBytes - maxBytes / 8;
-        if (totalBytes > limit) {
-            String reason = "the request needs [" + requestBytes + "] bytes of memory and other requests use ["
-                    + (totalBytes - requestBytes) + "], but [" + GatewaySettings.MEMORY_RATIO.key() + "] allows ["
-                    + limit + "]";
-            throw requestBytes > limit
-                    ? new ApiException(413, "content_too_long_exception", reason)
-                    : ApiException.rejected(reason);
-        }
-        if (requestBytes > SMALL_REQUEST_BYTES) {
-            HeapPressure.PROCESS.checkFreeHeap(totalBytes);
+    private long computeLimit(long requestBytes) {
+        return requestBytes <= SMALL_REQUEST_BYTES ? maxBytes : maxBytes - maxBytes / 8;
+    }
+
+    private ApiException createRefusal(long requestBytes, long totalBytes) {
+        long limit = computeLimit(requestBytes);
+        String reason = "the request needs [" + requestBytes + "] bytes of memory and other requests use ["
+                + (totalBytes - requestBytes) + "], but [" + GatewaySettings.MEMORY_RATIO.key() + "] allows [" + limit
+                + "]";
+        return requestBytes > limit
+                ? new ApiException(413, "content_too_long_exception", reason)
+                : ApiException.rejected(reason);
+    }
+
+    /** A request beyond the limit gets that refusal instead, because a retry cannot succeed. */
+    private void checkFreeHeap(long requestBytes, long totalBytes) {
+        if (requestBytes > SMALL_REQUEST_BYTES && totalBytes <= computeLimit(requestBytes)) {
+            heapPressure.checkFreeHeap(totalBytes);
         }
     }
 
@@ -78,42 +92,37 @@ final class RequestBudget {
 
     /** The share of one request. Thread-safe. */
     final class Reservation {
-        private long reservedBytes;
+        private final MemoryReservation memory = account.openReservation();
         private boolean released;
 
         /** A {@code byteCount} that is not positive releases memory, and is never refused. */
         synchronized void reserveBytes(long byteCount) {
             if (released || byteCount <= 0) {
-                setBytes(reservedBytes + byteCount);
+                memory.addBytes(byteCount);
                 return;
             }
-            long requestBytes = reservedBytes + byteCount;
-            // Bytes that are refused never count, or they would cause the refusal of other requests.
-            usedBytes.updateAndGet(totalBytes -> {
-                checkBytes(requestBytes, totalBytes + byteCount);
-                return totalBytes + byteCount;
-            });
-            reservedBytes += byteCount;
+            long requestBytes = memory.getByteCount() + byteCount;
+            checkFreeHeap(requestBytes, getUsedBytes() + byteCount);
+            if (!memory.tryAddBytes(byteCount, computeLimit(requestBytes))) {
+                throw createRefusal(requestBytes, getUsedBytes() + byteCount);
+            }
         }
 
         /** Counts this request as a low-priority write until the result is run, or throws an {@link ApiException} of status 429. */
         synchronized Runnable reserveLowPriorityShare() {
-            long byteCount = reservedBytes;
+            long byteCount = memory.getByteCount();
             addLowPriorityRequest(byteCount);
             return () -> removeLowPriorityRequest(byteCount);
         }
 
         /** Replaces the reserved amount, whatever the limit. */
         synchronized void setBytes(long byteCount) {
-            if (!released) {
-                usedBytes.addAndGet(byteCount - reservedBytes);
-                reservedBytes = byteCount;
-            }
+            memory.addBytes(byteCount - memory.getByteCount());
         }
 
         synchronized void releaseBytes() {
             if (!released) {
-                setBytes(0);
+                memory.close();
                 released = true;
                 requestCount.decrementAndGet();
             }

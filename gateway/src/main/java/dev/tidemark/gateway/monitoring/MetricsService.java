@@ -1,13 +1,11 @@
 package dev.tidemark.gateway.monitoring;
 
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Serves a node's metrics over the transport, so that a gateway can expose those of a node without an HTTP port. */
 public final class MetricsService implements AutoCloseable {
@@ -25,13 +23,8 @@ public final class MetricsService implements AutoCloseable {
     public record ScrapeResponse(String text) {}
 
     /** A scrape takes milliseconds, so it runs on no event loop. */
-    private final ExecutorService executor = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MAX_QUEUED_SCRAPES),
-            Thread.ofPlatform().name("metrics").daemon().factory());
+    private final ExecutorService executor =
+            Threads.createBoundedPool(Threads.createFactory("metrics"), 1, MAX_QUEUED_SCRAPES);
 
     public void registerHandler(RoleContext context) {
         context.endpoint()

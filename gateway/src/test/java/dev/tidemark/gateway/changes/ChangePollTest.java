@@ -16,6 +16,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.resources.NodeMemory;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.http.HttpServer;
 import dev.tidemark.gateway.http.Route;
@@ -114,13 +115,14 @@ class ChangePollTest implements RegionReader {
                 request -> new ChangePoll(feed, request).start());
         String ratio = String.format(
                 Locale.ROOT, "%.9f", MEMORY_BYTES / context.getHeapBudget().heapBytes());
+        Settings settings = new Settings(Map.of("http.memory_ratio", ratio));
 
         try (HttpServer server = new HttpServer(
                         "eu-1",
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         List.of(route),
-                        new Settings(Map.of("http.memory_ratio", ratio)),
-                        context.getHeapBudget(),
+                        settings,
+                        NodeMemory.createStandalone(context.getHeapBudget(), settings),
                         workers,
                         workers,
                         context.metrics());

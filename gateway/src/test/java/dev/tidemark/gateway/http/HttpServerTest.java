@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.resources.NodeMemory;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.RawConnection.Response;
@@ -107,7 +108,7 @@ class HttpServerTest {
                 address,
                 routes,
                 new Settings(settings),
-                HeapBudget.computeBudget(List.of(Role.GATEWAY)),
+                NodeMemory.createStandalone(HeapBudget.computeBudget(List.of(Role.GATEWAY)), new Settings(settings)),
                 ForkJoinPool.commonPool(),
                 ForkJoinPool.commonPool(),
                 metrics);

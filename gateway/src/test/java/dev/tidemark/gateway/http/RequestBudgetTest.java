@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.resources.HeapPressure;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryPool;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +14,8 @@ class RequestBudgetTest {
     @Test
     void admitsAnOrdinaryBulkBesideALargeDocument() {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        RequestBudget budget = new RequestBudget(heapBytes / 4, 10);
+        RequestBudget budget = new RequestBudget(
+                MemoryAccount.createStandalone(MemoryPool.HTTP_REQUESTS, heapBytes / 4), HeapPressure.PROCESS, 10);
         HeapPressure.PROCESS.addDocumentBytes(heapBytes / 2);
         try {
             budget.admitRequest(1 << 20).reserveBytes(1 << 20);
@@ -26,7 +29,8 @@ class RequestBudgetTest {
 
     @Test
     void refusedReservationCausesNoOtherRefusal() {
-        RequestBudget budget = new RequestBudget(1 << 20, 10);
+        RequestBudget budget = new RequestBudget(
+                MemoryAccount.createStandalone(MemoryPool.HTTP_REQUESTS, 1 << 20), HeapPressure.PROCESS, 10);
         RequestBudget.Reservation large = budget.admitRequest(0);
         CompletableFuture<Void> refusals = CompletableFuture.runAsync(() -> {
             for (int i = 0; i < 20_000; i++) {

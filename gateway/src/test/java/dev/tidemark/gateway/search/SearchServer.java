@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.resources.NodeMemory;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.http.HttpServer;
@@ -111,7 +112,7 @@ final class SearchServer implements HomeClient, AutoCloseable {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 routes,
                 new Settings(Map.of("security.directory", directory.toString())),
-                heap,
+                NodeMemory.createStandalone(heap, Settings.DEFAULTS),
                 workers,
                 workers,
                 new SimpleMeterRegistry());

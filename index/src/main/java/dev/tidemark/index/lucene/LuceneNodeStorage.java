@@ -3,6 +3,7 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.resources.MemoryPool;
 import dev.tidemark.core.resources.NodeResources;
 import dev.tidemark.core.resources.ThreadResources;
 import dev.tidemark.core.runtime.FileDisk;
@@ -122,7 +123,7 @@ public final class LuceneNodeStorage implements NodeStorage {
         mappingBudget = new MappingBudget(maxMappingCount);
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
         oversizedBuffers = new OversizedBuffers(
-                bufferBudgetBytes + heap.getBytes(Pool.BACKFILL_BUFFERS),
+                resources.getMemory().getAccount(MemoryPool.OVERSIZED_BUFFERS),
                 resources.getMemory().getHeapPressure(),
                 resources.getScheduler()::setBlockingShards);
         backfillLimits = BackfillLimits.createLimits(heap.getBytes(Pool.BACKFILL_BUFFERS), resources.getCoreCount());

@@ -2,12 +2,12 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.resources.HeapPressure;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryReservation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -25,21 +25,16 @@ final class OversizedBuffers {
     /** Every thread that indexes can hold this much, so that shards with tiny limits do not wait for each other. */
     private static final long MIN_PERMIT_BYTES = 2 << 20;
 
-    private final long permitCount;
+    private final MemoryAccount account;
     private final HeapPressure heapPressure;
     private final Consumer<Set<ShardId>> onBlockingShards;
-    private final ReentrantLock lock = new ReentrantLock();
-    private final Condition changed = lock.newCondition();
 
-    // Both lists are guarded by the lock.
-    private final List<Meter> holders = new ArrayList<>();
-
-    /** The live records, and then the yielding work, each in the order of arrival. */
-    private final List<Meter> waiters = new ArrayList<>();
+    /** The meters that have or await a permit. Guarded by this. */
+    private final Map<Meter, MemoryReservation> permits = new HashMap<>();
 
     /** {@code onBlockingShards} receives the shards for which a live record waits, after each change. It must not block. */
-    OversizedBuffers(long heapBytes, HeapPressure heapPressure, Consumer<Set<ShardId>> onBlockingShards) {
-        permitCount = Math.max(1, heapBytes / BYTES_PER_PERMIT);
+    OversizedBuffers(MemoryAccount account, HeapPressure heapPressure, Consumer<Set<ShardId>> onBlockingShards) {
+        this.account = account;
         this.heapPressure = heapPressure;
         this.onBlockingShards = onBlockingShards;
     }
@@ -50,46 +45,32 @@ final class OversizedBuffers {
     }
 
     int getWaitingThreadCount() {
-        lock.lock();
-        try {
-            return waiters.size();
-        } finally {
-            lock.unlock();
-        }
+        return account.getWaitingCount();
     }
 
     private void acquirePermit(Meter meter) {
-        lock.lock();
-        try {
-            waiters.add(meter);
-            waiters.sort(Comparator.comparing(waiter -> waiter.yielding));
-            while (holders.size() >= permitCount || !waiters.getFirst().equals(meter)) {
-                reportBlockingShards();
-                changed.awaitUninterruptibly();
-            }
-            holders.add(waiters.removeFirst());
+        MemoryReservation permit;
+        synchronized (this) {
+            permit = account.reserveMemory(BYTES_PER_PERMIT, !meter.yielding);
+            permits.put(meter, permit);
             reportBlockingShards();
-            changed.signalAll();
-        } finally {
-            lock.unlock();
         }
+        permit.getGrant().join();
     }
 
-    private void releasePermit(Meter meter) {
-        lock.lock();
-        try {
-            holders.remove(meter);
-            changed.signalAll();
-        } finally {
-            lock.unlock();
-        }
+    private synchronized void releasePermit(Meter meter) {
+        Objects.requireNonNull(permits.remove(meter)).close();
+        reportBlockingShards();
     }
 
-    private void reportBlockingShards() {
-        boolean hasLiveWaiter = !waiters.isEmpty() && !waiters.getFirst().yielding;
-        onBlockingShards.accept(holders.stream()
-                .filter(holder -> hasLiveWaiter && holder.yielding)
-                .map(holder -> holder.shard)
+    private synchronized void reportBlockingShards() {
+        boolean hasLiveWaiter = permits.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().yielding && !entry.getValue().isGranted());
+        onBlockingShards.accept(permits.entrySet().stream()
+                .filter(entry -> hasLiveWaiter
+                        && entry.getKey().yielding
+                        && entry.getValue().isGranted())
+                .map(entry -> entry.getKey().shard)
                 .collect(Collectors.toUnmodifiableSet()));
     }
 

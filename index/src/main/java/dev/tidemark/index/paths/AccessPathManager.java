@@ -1,6 +1,8 @@
 package dev.tidemark.index.paths;
 
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryPool;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.segment.SegmentState;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -36,13 +38,22 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
     /**
      * The resources of all paths.
      *
-     * @param maxBytes outside the heap, including that of running builds
+     * @param memory outside the heap, including that of running builds
      * @param maxUndoBytes the heap that earlier ticks may retain
      * @param minCopyRowCount a smaller segment gets no copies
      */
-    public record Limits(long maxBytes, long maxUndoBytes, int minCopyRowCount) {
+    public record Limits(MemoryAccount memory, long maxUndoBytes, int minCopyRowCount) {
         /** Scanning a table of this size takes a few microseconds. */
         private static final int DEFAULT_MIN_COPY_ROW_COUNT = 4096;
+
+        public Limits(MemoryAccount memory, long maxUndoBytes) {
+            this(memory, maxUndoBytes, DEFAULT_MIN_COPY_ROW_COUNT);
+        }
+
+        /** Creates the limits of a manager outside a node. */
+        public Limits(long maxBytes, long maxUndoBytes, int minCopyRowCount) {
+            this(MemoryAccount.createStandalone(MemoryPool.ACCESS_PATHS, maxBytes), maxUndoBytes, minCopyRowCount);
+        }
 
         public Limits(long maxBytes, long maxUndoBytes) {
             this(maxBytes, maxUndoBytes, DEFAULT_MIN_COPY_ROW_COUNT);
@@ -78,14 +89,14 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
         this.buildExecutor = buildExecutor;
         this.onFailure = onFailure;
         resources = new AccessPaths.Resources(
-                new MemoryBudget(limits.maxBytes), new AtomicLong(), limits.maxUndoBytes, nanoClock);
+                new MemoryBudget(limits.memory), new AtomicLong(), limits.maxUndoBytes, nanoClock);
         lastMaintenanceNanos = nanoClock.getAsLong();
     }
 
     public void registerMeters(MeterRegistry metrics) {
         Gauge.builder("tidemark.search.paths.bytes", this, AccessPathManager::getUsedBytes)
                 .register(metrics);
-        Gauge.builder("tidemark.search.paths.limit.bytes", limits, Limits::maxBytes)
+        Gauge.builder("tidemark.search.paths.limit.bytes", limits.memory, MemoryAccount::getLimitBytes)
                 .register(metrics);
         Gauge.builder("tidemark.search.paths.incomplete.segments", this, manager -> manager.incompleteSegmentCount)
                 .register(metrics);

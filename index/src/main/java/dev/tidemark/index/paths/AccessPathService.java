@@ -2,10 +2,10 @@ package dev.tidemark.index.paths;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.Threads;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -18,12 +18,10 @@ public final class AccessPathService implements AutoCloseable {
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
     /** Searches cost several times more without their paths, so a busy node recovers fastest if builds do not yield to them. */
-    private final ExecutorService buildExecutor = Executors.newFixedThreadPool(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
-            Thread.ofPlatform().name("path-builder-", 0).daemon().factory());
+    private final ExecutorService buildExecutor =
+            Threads.createPool("path-builder", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
-    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("path-maintenance-", 0).daemon().factory());
+    private final ScheduledExecutorService scheduler = Threads.createScheduledPool("path-maintenance", 2);
 
     private final AccessPathManager manager;
 

@@ -1,5 +1,7 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryReservation;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
@@ -7,47 +9,41 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the native memory of a node's access paths. Bytes count from their reservation until they are freed. Thread-safe. */
+/** Allocates the native memory of a node's access paths. Bytes count from their reservation until they are freed. Thread-safe. */
 final class MemoryBudget {
-    private final long maxBytes;
+    private final MemoryAccount account;
     private final CopyLeases leases = new CopyLeases();
 
-    // Guarded by this.
-    private long usedBytes;
+    /** Guarded by this. */
     private long retiredBytes;
 
-    MemoryBudget(long maxBytes) {
-        this.maxBytes = maxBytes;
+    MemoryBudget(MemoryAccount account) {
+        this.account = account;
     }
 
     CopyLeases.Lease openLease() {
         return leases.openLease();
     }
 
-    synchronized long getUsedBytes() {
-        return usedBytes;
+    long getUsedBytes() {
+        return account.getUsedBytes();
     }
 
     /** Returns the bytes that are free, or will be without a further eviction. */
     synchronized long getReclaimableBytes() {
-        return maxBytes - usedBytes + retiredBytes;
+        return account.getLimitBytes() - account.getUsedBytes() + retiredBytes;
     }
 
     /** Returns null unless {@code byteCount} bytes are free. */
     @Nullable
     Reservation tryReserveBytes(long byteCount) {
-        return tryUseBytes(byteCount) ? new Reservation(byteCount) : null;
-    }
-
-    private synchronized boolean tryUseBytes(long byteCount) {
-        boolean fits = byteCount <= maxBytes - usedBytes;
-        usedBytes += fits ? byteCount : 0;
-        return fits;
+        MemoryReservation memory = account.tryReserveMemory(byteCount);
+        return memory == null ? null : new Reservation(memory);
     }
 
     /** Announces a later {@link #freeAllocations}. */
-    void retireAllocations(List<Allocation> allocations) {
-        addBytes(0, sumBytes(allocations));
+    synchronized void retireAllocations(List<Allocation> allocations) {
+        retiredBytes += sumBytes(allocations);
     }
 
     /** Frees retired {@code allocations} when the open leases have closed. A later search must be unable to find them. */
@@ -55,7 +51,7 @@ final class MemoryBudget {
         if (!allocations.isEmpty()) {
             leases.runAfterOpenLeases(() -> {
                 allocations.forEach(allocation -> allocation.arena.close());
-                addBytes(-sumBytes(allocations), -sumBytes(allocations));
+                releaseRetiredBytes(allocations);
             });
         }
     }
@@ -64,52 +60,51 @@ final class MemoryBudget {
         return allocations.stream().mapToLong(Allocation::getByteCount).sum();
     }
 
-    private synchronized void addBytes(long usedChange, long retiredChange) {
-        usedBytes += usedChange;
-        retiredBytes += retiredChange;
+    private synchronized void releaseRetiredBytes(List<Allocation> allocations) {
+        allocations.forEach(allocation -> allocation.memory.close());
+        retiredBytes -= sumBytes(allocations);
     }
 
     /** The memory of one build, including its temporary arrays. Confined to the building thread. */
     final class Reservation implements AutoCloseable {
         private final List<Allocation> allocations = new ArrayList<>();
-        private long byteCount;
+        private final MemoryReservation memory;
 
-        private Reservation(long byteCount) {
-            this.byteCount = byteCount;
+        private Reservation(MemoryReservation memory) {
+            this.memory = memory;
         }
 
         boolean tryAddBytes(long addedBytes) {
-            boolean fits = tryUseBytes(addedBytes);
-            byteCount += fits ? addedBytes : 0;
-            return fits;
+            return memory.tryAddBytes(addedBytes);
         }
 
         Allocation createAllocation() {
-            allocations.add(new Allocation(this));
+            allocations.add(new Allocation(account.openReservation(), memory));
             return allocations.getLast();
         }
 
         /** Makes the caller the owner of the allocations, which {@link #close} would otherwise free. */
         void detachAllocations() {
-            byteCount -= sumBytes(allocations);
             allocations.clear();
         }
 
         @Override
         public void close() {
-            allocations.forEach(allocation -> allocation.arena.close());
-            addBytes(-byteCount, 0);
+            allocations.forEach(Allocation::freeMemory);
+            memory.close();
         }
     }
 
     /** Zeroed arrays that are freed together. */
     static final class Allocation implements SegmentAllocator {
         private final Arena arena = Arena.ofShared();
-        private final Reservation reservation;
+        private final MemoryReservation memory;
+        private final MemoryReservation buildMemory;
         private long byteCount;
 
-        private Allocation(Reservation reservation) {
-            this.reservation = reservation;
+        private Allocation(MemoryReservation memory, MemoryReservation buildMemory) {
+            this.memory = memory;
+            this.buildMemory = buildMemory;
         }
 
         long getByteCount() {
@@ -118,12 +113,14 @@ final class MemoryBudget {
 
         @Override
         public MemorySegment allocate(long byteSize, long byteAlignment) {
+            buildMemory.transferBytes(byteSize, memory);
             byteCount += byteSize;
-            if (sumBytes(reservation.allocations) > reservation.byteCount) {
-                throw new IllegalStateException("byteSize " + byteSize + " exceeds the rest of a reservation of "
-                        + reservation.byteCount + " bytes");
-            }
             return HugePages.allocateMemory(arena, byteSize);
+        }
+
+        private void freeMemory() {
+            arena.close();
+            memory.close();
         }
     }
 }

@@ -2,6 +2,9 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.resources.HeapPressure;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryPool;
+import dev.tidemark.core.resources.MemoryReservation;
 import dev.tidemark.query.SearchLimits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fetched bytes, the aggregation buckets and the working memory of one read. Once one of them is large, the read needs a
- * permit of the node, so that the heap does not have to hold the limits of one read for every search thread. Not thread-safe.
+ * permit, which is a reservation of its limits in {@link MemoryPool#LARGE_READS}, so that the heap does not have to hold the limits of one read for every search thread. Not thread-safe.
  */
 final class FetchBudget implements AutoCloseable {
     private static final long LARGE_FETCH_BYTES = 1 << 20;
@@ -24,18 +27,21 @@ final class FetchBudget implements AutoCloseable {
     /** A response is copied about three times. */
     private static final int HEAP_BYTES_PER_FETCHED_BYTE = 3;
 
+    /** The searches of one {@code _msearch}. */
+    static final int MAX_WAITING_COUNT = 256;
+
     private static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final SearchLimits limits;
-    private final LargeReadPermits permits;
+    private final MemoryAccount account;
     private final HeapPressure heapPressure;
     private long byteCount;
     private long bucketCount;
     private long workingByteCount;
     private long attemptStartNanos = System.nanoTime();
-    private @Nullable CompletableFuture<Void> permit;
+    private @Nullable MemoryReservation permit;
 
-    /** Ends an attempt of a read, so that its thread serves other reads until the permit is granted. */
+    /** Ends an attempt of a read, so that its thread serves other reads until the permit is granted or refused. */
     static final class PermitPendingException extends RuntimeException {
         final transient CompletableFuture<Void> permit;
 
@@ -45,22 +51,18 @@ final class FetchBudget implements AutoCloseable {
         }
     }
 
-    FetchBudget(SearchLimits limits, LargeReadPermits permits) {
-        this(limits, permits, HeapPressure.PROCESS);
+    /** Creates the budget of a read that shares its memory with no other. */
+    FetchBudget(SearchLimits limits) {
+        this(limits, MemoryAccount.createStandalone(MemoryPool.LARGE_READS, Long.MAX_VALUE), HeapPressure.PROCESS);
     }
 
-    FetchBudget(SearchLimits limits, LargeReadPermits permits, HeapPressure heapPressure) {
+    FetchBudget(SearchLimits limits, MemoryAccount account, HeapPressure heapPressure) {
         this.heapPressure = heapPressure;
         this.limits = limits;
-        this.permits = permits;
+        this.account = account;
     }
 
-    /** Divides {@code budgetBytes} into shares. A read that reaches several limits takes a share for each. */
-    static LargeReadPermits createPermits(SearchLimits limits, long budgetBytes) {
-        return new LargeReadPermits(Math.max(1, budgetBytes / computeShareBytes(limits)));
-    }
-
-    private static long computeShareBytes(SearchLimits limits) {
+    static long computeShareBytes(SearchLimits limits) {
         return (long) Math.max(
                 (double) limits.maxFetchBytes() * HEAP_BYTES_PER_FETCHED_BYTE,
                 (double) limits.maxCollectedBuckets() * HEAP_BYTES_PER_BUCKET);
@@ -127,14 +129,21 @@ final class FetchBudget implements AutoCloseable {
     /** Blocks for at most the time that a repetition of the attempt would cost. */
     private void acquirePermit() {
         heapPressure.checkFreeHeap();
-        permit = permit == null ? permits.requestPermit() : permit;
-        if (!permit.isDone()) {
+        if (permit == null) {
+            if (account.getWaitingCount() >= MAX_WAITING_COUNT) {
+                throw ApiException.rejected(
+                        MAX_WAITING_COUNT + " large reads already wait for the memory of an index node");
+            }
+            permit = account.reserveMemory(computeShareBytes(limits));
+        }
+        if (!permit.isGranted()) {
             long waitNanos = Math.min(System.nanoTime() - attemptStartNanos, MAX_BLOCKING_NANOS);
-            permit.copy()
+            permit.getGrant()
+                    .exceptionally(_ -> null)
                     .completeOnTimeout(null, waitNanos, TimeUnit.NANOSECONDS)
                     .join();
-            if (!permit.isDone()) {
-                throw new PermitPendingException(permit);
+            if (!permit.isGranted()) {
+                throw new PermitPendingException(permit.getGrant());
             }
         }
     }
@@ -142,7 +151,7 @@ final class FetchBudget implements AutoCloseable {
     @Override
     public void close() {
         if (permit != null) {
-            permits.releasePermit(permit);
+            permit.close();
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.resources.MemoryPool;
+import dev.tidemark.core.resources.NodeMemory;
 import dev.tidemark.core.resources.NodeResources;
 import dev.tidemark.core.resources.ReadQueue;
 import dev.tidemark.core.resources.WorkClass;
@@ -76,7 +77,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final RoleContext context;
     private final PinnedViews shardViews;
     private final SearchLimits limits;
-    private final LargeReadPermits largeFetchPermits;
+    private final NodeMemory memory;
     private final ReadQueue readQueue;
     private final Executor blockingExecutor;
 
@@ -106,24 +107,19 @@ public final class ShardSearchService implements AutoCloseable {
                 context.loop()::getNanoTime,
                 new PinnedViews.HeapLimits(pinnedBytes, pinnedBytes + heap.getBytes(Pool.LIVE_BUFFERS)),
                 blockingExecutor);
-        largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
+        memory = resources.getMemory();
         readQueue = resources.getScheduler().getReadQueue();
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
         long aggregationCacheBytes = cacheBytes / 8;
         long responseCacheBytes = cacheBytes / 32;
-        long pathBytes =
-                resources.getMemory().getAccount(MemoryPool.ACCESS_PATHS).getLimitBytes();
         pathService = new AccessPathService(
-                new AccessPathManager.Limits(pathBytes, Math.max(MIN_UNDO_BYTES, cacheBytes / 2)),
+                new AccessPathManager.Limits(
+                        memory.getAccount(MemoryPool.ACCESS_PATHS), Math.max(MIN_UNDO_BYTES, cacheBytes / 2)),
                 profileDisk,
                 this::handleBuildFailure);
         vectorIndexes = new VectorIndexes(
                 new VectorIndexes.Limits(
-                        resources
-                                .getMemory()
-                                .getAccount(MemoryPool.VECTOR_INDEXES)
-                                .getLimitBytes(),
-                        Math.max(MIN_VECTOR_BUILD_BYTES, cacheBytes / 4)),
+                        memory.getAccount(MemoryPool.VECTOR_INDEXES), Math.max(MIN_VECTOR_BUILD_BYTES, cacheBytes / 4)),
                 (shard, build) -> resources.runTask(WorkClass.MAINTENANCE, shard, build::run),
                 this::handleBuildFailure);
         vectorIndexes.registerMeters(context.metrics());
@@ -160,7 +156,7 @@ public final class ShardSearchService implements AutoCloseable {
         SearchLimits defaults = SearchLimits.readLimits(Settings.DEFAULTS);
         SearchDeadline deadline = new SearchDeadline(context.loop(), defaults.timeout());
         Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
-        try (FetchBudget budget = new FetchBudget(defaults, new LargeReadPermits(1))) {
+        try (FetchBudget budget = new FetchBudget(defaults)) {
             Json.BINARY_MAPPER.writeValueAsBytes(executeSearch(
                     request,
                     () -> ParsedSearch.parseRequest(request, view.getLayout(), defaults),
@@ -351,7 +347,8 @@ public final class ShardSearchService implements AutoCloseable {
             List<ShardView> views,
             SearchDeadline deadline,
             BiFunction<List<ShardView>, FetchBudget, R> read) {
-        FetchBudget budget = new FetchBudget(limits, largeFetchPermits);
+        FetchBudget budget =
+                new FetchBudget(limits, memory.getAccount(MemoryPool.LARGE_READS), memory.getHeapPressure());
         deadline.setBudget(budget);
         CompletableFuture<R> response = new CompletableFuture<>();
         queueAttempt(laterRound, deadline, () -> executeRead(views, budget, read))

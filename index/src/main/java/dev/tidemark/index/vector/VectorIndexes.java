@@ -2,6 +2,10 @@ package dev.tidemark.index.vector;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.resources.CurrentTask;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryPool;
+import dev.tidemark.core.resources.MemoryReservation;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.VectorMapping;
@@ -16,12 +20,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import org.apache.lucene.index.SegmentInfo;
@@ -33,8 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VectorIndexes implements AutoCloseable {
     /** Builds nothing, so that every search is exact. */
-    public static final VectorIndexes DISABLED =
-            new VectorIndexes(new Limits(0, 0), (_, action) -> action.run(), (_, _) -> {});
+    public static final VectorIndexes DISABLED = new VectorIndexes(
+            new Limits(MemoryAccount.createStandalone(MemoryPool.VECTOR_INDEXES, 0), 0),
+            (_, action) -> action.run(),
+            (_, _) -> {});
 
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
@@ -47,10 +50,10 @@ public final class VectorIndexes implements AutoCloseable {
     /**
      * The resources of all indexes.
      *
-     * @param maxBytes outside the heap
+     * @param memory outside the heap
      * @param buildHeapBytes for each of two concurrent builds. A segment that needs more gets fewer partitions.
      */
-    public record Limits(long maxBytes, long buildHeapBytes) {}
+    public record Limits(MemoryAccount memory, long buildHeapBytes) {}
 
     /** Runs a build on the calling thread, in a class of work that yields to searches and writes. */
     public interface BuildScheduler {
@@ -63,13 +66,12 @@ public final class VectorIndexes implements AutoCloseable {
     private final BuildScheduler scheduler;
     private final BiConsumer<ShardId, Throwable> onFailure;
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
-    private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger pendingBuildCount = new AtomicInteger();
     private final LongAdder scannedRowCount = new LongAdder();
 
     // A flushed segment does not queue behind the result of a large merge.
-    private final ExecutorService smallBuilds = createExecutor("vector-builder-small");
-    private final ExecutorService largeBuilds = createExecutor("vector-builder-large");
+    private final ExecutorService smallBuilds = Threads.createPool("vector-builder-small", 1);
+    private final ExecutorService largeBuilds = Threads.createPool("vector-builder-large", 1);
 
     public VectorIndexes(Limits limits, BuildScheduler scheduler, BiConsumer<ShardId, Throwable> onFailure) {
         this.limits = limits;
@@ -77,19 +79,8 @@ public final class VectorIndexes implements AutoCloseable {
         this.onFailure = onFailure;
     }
 
-    private static ExecutorService createExecutor(String threadName) {
-        return new ThreadPoolExecutor(
-                0,
-                1,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(threadName).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
-    }
-
     public void registerMeters(MeterRegistry metrics) {
-        Gauge.builder("tidemark.search.vectors.bytes", usedBytes, AtomicLong::get)
+        Gauge.builder("tidemark.search.vectors.bytes", limits.memory(), MemoryAccount::getUsedBytes)
                 .register(metrics);
         Gauge.builder("tidemark.search.vectors.pending.builds", pendingBuildCount, AtomicInteger::get)
                 .register(metrics);
@@ -121,15 +112,15 @@ public final class VectorIndexes implements AutoCloseable {
     private @Nullable Entry tryCreateEntry(Key key, ShardId shard, SegmentState state, VectorMapping field) {
         long byteCount =
                 PartitionedVectors.computeByteCount(field, key.segment().maxDoc());
-        if (usedBytes.addAndGet(byteCount) > limits.maxBytes()) {
-            usedBytes.addAndGet(-byteCount);
+        MemoryReservation reservation = limits.memory().tryReserveMemory(byteCount);
+        if (reservation == null) {
             return null;
         }
         Entry entry = new Entry(shard);
         state.getContent().addClosedListener(() -> {
             entries.remove(key);
             entry.freeMemory();
-            usedBytes.addAndGet(-byteCount);
+            reservation.close();
         });
         return entry;
     }

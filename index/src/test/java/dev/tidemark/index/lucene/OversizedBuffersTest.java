@@ -11,6 +11,8 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.resources.HeapPressure;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryPool;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -150,7 +152,10 @@ class OversizedBuffersTest {
 
     @Test
     void liveRecordGetsThePermitBeforeAnEarlierBackfill() {
-        OversizedBuffers buffers = new OversizedBuffers(SMALL_HEAP_BYTES, new HeapPressure(1L << 30, () -> 0), _ -> {});
+        OversizedBuffers buffers = new OversizedBuffers(
+                MemoryAccount.createStandalone(MemoryPool.OVERSIZED_BUFFERS, SMALL_HEAP_BYTES),
+                new HeapPressure(1L << 30, () -> 0),
+                _ -> {});
         BufferSegment buffer = new BufferSegment(Schema.of(LAYOUT), new Vocabularies(), null);
         ShardId shard = new ShardId(1, 1, 0);
         List<Boolean> yieldingByGrant = new CopyOnWriteArrayList<>();
@@ -178,7 +183,10 @@ class OversizedBuffersTest {
         HeapPressure pressure = new HeapPressure(512 << 20, () -> 0);
         BufferSegment buffer = new BufferSegment(Schema.of(LAYOUT), new Vocabularies(), null);
 
-        try (OversizedBuffers.Meter meter = new OversizedBuffers(SMALL_HEAP_BYTES, pressure, _ -> {})
+        try (OversizedBuffers.Meter meter = new OversizedBuffers(
+                        MemoryAccount.createStandalone(MemoryPool.OVERSIZED_BUFFERS, SMALL_HEAP_BYTES),
+                        pressure,
+                        _ -> {})
                 .openMeter(new ShardId(1, 1, 0), false, buffer, SMALL_HEAP_BYTES)) {
             meter.accept(50 << 20);
             assertThatCode(pressure::checkFreeHeap).doesNotThrowAnyException();

@@ -7,24 +7,24 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.resources.HeapPressure;
+import dev.tidemark.core.resources.MemoryAccount;
+import dev.tidemark.core.resources.MemoryPool;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.search.FetchBudget.PermitPendingException;
 import dev.tidemark.query.SearchLimits;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FetchBudgetTest {
     private static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
+    private static final long SHARE_BYTES = FetchBudget.computeShareBytes(LIMITS);
 
-    private final LargeReadPermits permits = new LargeReadPermits(1);
+    private final MemoryAccount permits = createPermits(1);
 
     @Test
     void largeAggregationWaitsForThePermitOfALargeFetch() {
-        try (FetchBudget aggregation = new FetchBudget(LIMITS, permits)) {
+        try (FetchBudget aggregation = new FetchBudget(LIMITS, permits, HeapPressure.PROCESS)) {
             PermitPendingException pending;
-            try (FetchBudget fetch = new FetchBudget(LIMITS, permits)) {
+            try (FetchBudget fetch = new FetchBudget(LIMITS, permits, HeapPressure.PROCESS)) {
                 fetch.addBytes(2 << 20);
                 aggregation.addBuckets(5_000);
                 pending = catchThrowableOfType(PermitPendingException.class, () -> aggregation.addBuckets(95_000));
@@ -39,8 +39,8 @@ class FetchBudgetTest {
 
     @Test
     void readWithManyBucketsAndManyBytesTakesOnePermit() {
-        LargeReadPermits twoPermits = new LargeReadPermits(2);
-        try (FetchBudget budget = new FetchBudget(LIMITS, twoPermits)) {
+        MemoryAccount twoPermits = createPermits(2);
+        try (FetchBudget budget = new FetchBudget(LIMITS, twoPermits, HeapPressure.PROCESS)) {
             budget.addBuckets(100_000);
             budget.addBytes(2 << 20);
             budget.addWorkingBytes(8 << 20);
@@ -73,18 +73,21 @@ class FetchBudgetTest {
 
     @Test
     void boundsTheWaitingReads() {
-        for (int i = 0; i <= LargeReadPermits.MAX_WAITING_COUNT; i++) {
-            permits.requestPermit();
+        for (int i = 0; i <= FetchBudget.MAX_WAITING_COUNT; i++) {
+            var _ = permits.reserveMemory(SHARE_BYTES);
         }
-        assertThat(catchThrowableOfType(ApiException.class, permits::requestPermit)
-                        .getStatus())
-                .isEqualTo(429);
+        try (FetchBudget budget = new FetchBudget(LIMITS, permits, HeapPressure.PROCESS)) {
+            assertThat(catchThrowableOfType(ApiException.class, () -> budget.addBytes(2 << 20))
+                            .getStatus())
+                    .isEqualTo(429);
+        }
     }
 
-    private static void assertFreePermitCount(LargeReadPermits permits, int expectedCount) {
-        List<CompletableFuture<Void>> requested =
-                Stream.generate(permits::requestPermit).limit(5).toList();
-        assertThat(requested).filteredOn(CompletableFuture::isDone).hasSize(expectedCount);
-        requested.reversed().forEach(permits::releasePermit);
+    private static MemoryAccount createPermits(int permitCount) {
+        return MemoryAccount.createStandalone(MemoryPool.LARGE_READS, permitCount * SHARE_BYTES);
+    }
+
+    private static void assertFreePermitCount(MemoryAccount permits, int expectedCount) {
+        assertThat(permits.getLimitBytes() - permits.getUsedBytes()).isEqualTo(expectedCount * SHARE_BYTES);
     }
 }

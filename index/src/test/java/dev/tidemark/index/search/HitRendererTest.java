@@ -24,7 +24,7 @@ class HitRendererTest {
     void segmentRetainsTheBuffersOfOnlySmallSources(int sourceLength, boolean isRetained) throws IOException {
         try (RandomShards shards = new RandomShards(new Random(1));
                 ThreadEventLoop loop = new ThreadEventLoop("hit-renderer");
-                FetchBudget budget = new FetchBudget(RandomShards.LIMITS, new LargeReadPermits(1))) {
+                FetchBudget budget = new FetchBudget(RandomShards.LIMITS)) {
             shards.addDocument(Json.MAPPER.createObjectNode().put("title", "a ".repeat(sourceLength / 2)), false);
             shards.addDocument(Json.MAPPER.createObjectNode(), true);
             List<ShardView> views = shards.openViews();

@@ -199,7 +199,7 @@ final class RandomShards implements AutoCloseable {
             SearchDeadline deadline) {
         ShardSearchRequest request = new ShardSearchRequest(
                 0, 0, "items", List.of(), body.replace('\'', '"').getBytes(UTF_8), 0, true);
-        try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1));
+        try (FetchBudget budget = new FetchBudget(LIMITS);
                 CopyLeases.Lease _ = cache.openLease()) {
             return new NodeSearch(
                             request,

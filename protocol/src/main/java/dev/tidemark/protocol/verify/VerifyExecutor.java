@@ -2,28 +2,18 @@ package dev.tidemark.protocol.verify;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.ThreadPriority;
-import java.util.concurrent.ArrayBlockingQueue;
+import dev.tidemark.core.runtime.Threads;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Runs a role's verification scans on one thread of bulk priority, behind a bounded queue. Thread-safe. */
 public final class VerifyExecutor implements AutoCloseable {
     private static final int MAX_QUEUED_SCAN_COUNT = 32;
 
-    private final ExecutorService thread = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MAX_QUEUED_SCAN_COUNT),
-            worker -> Thread.ofPlatform().name("verify-scan").daemon().unstarted(() -> {
-                ThreadPriority.lowerCurrentThread();
-                worker.run();
-            }));
+    private final ExecutorService thread = Threads.createBoundedPool(
+            ThreadPriority.createBulkFactory(Threads.createFactory("verify-scan")), 1, MAX_QUEUED_SCAN_COUNT);
 
     /** Fails with status 429 if the queue is full. */
     public <T> CompletableFuture<T> submitScan(Callable<T> scan) {

@@ -1,10 +1,10 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.transport.Lane;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
  * Decodes large responses to client requests off the I/O threads, which also carry writes and the live stream. Millions of numbers take
@@ -17,9 +17,7 @@ final class LargeResponseDecoder implements AutoCloseable {
     private final ExecutorService threads;
 
     LargeResponseDecoder(int threadCount) {
-        threads = Executors.newFixedThreadPool(
-                threadCount,
-                Thread.ofPlatform().name("transport-decoder-", 0).daemon().factory());
+        threads = Threads.createPool("transport-decoder", threadCount);
     }
 
     /** Returns false if the caller must run {@code decoding} itself. */
