@@ -13,7 +13,5 @@ The first fix refused it only during an upgraded gateway's conflict, so without 
 
 **Tests.** `ServedHistoryTest.givesTheCatalogOfAWriteHoldOnlyToAGatewayThatEnforcesIt`; `upgrade_old_gateway_reads_within_hold`, also with `--no-witness`.
 
-## What remains
-
-If a voting relay runs 0.4.0 too, it hands out that catalog. An emptied region of that release then serves the backup during the hold, as in 0.4.0. `upgrade_old_region_reads_within_hold` shows that, and is expected to fail.
-Only home runs new code there. Left to try: during a hold, it could refuse backfills to a region with an earlier build. That was not built, and would miss a region that has old disks and needs no backfill.
+**The remainder** was a region in which a voting relay ran 0.4.0 too, and handed out that catalog. Release 0.6.0 exchanges no frame with a build before 0.5.0 ([the oldest supported release](../oldest-running-release.md)), so such a region
+gets nothing from a restored home. The check in the relay and its tests were deleted with that change; `VersionGateTest` tests the refusal.

@@ -19,7 +19,9 @@ On real processes, the script with a replaced voting relay showed nothing at fir
 
 Its cost: after an abandoned `--replace-topology`, a node that was not behind keeps the restored topology, with the old log nodes, until its restart or the next catalog.
 
-**Still open.** By reading, a node of 0.4.0 ignores `holdsWrites`, and takes the whole snapshot. It then sends it without that flag, so the old home cannot tell it from a finished restore. `ADOPTS_HELD` in the model is the expected failure.
+**The remainder.** By reading, a node of 0.4.0 ignores `holdsWrites`, and takes the whole snapshot. It then sends it without that flag, so the old home cannot tell it from a finished restore. `ADOPTS_HELD` in the model is the expected failure.
 Left to try: a restored node sends no held snapshot to a peer of 0.4.0. That peer would then not learn the restored log nodes, so its region could not report during the hold, which is worse.
 
 **Second reading,** by an independent model tester: a fix is left to try. Release 0.4.0 takes only the log nodes from a conflicting snapshot, and the gossip has the peer's build. So a held restore could offer such a peer a conflicting history. Empty nodes of 0.4.0 would remain.
+
+**Closed in 0.6.0,** whose nodes exchange no frame with a build before 0.5.0 ([the oldest supported release](../oldest-running-release.md)). `VersionGateTest` tests that.

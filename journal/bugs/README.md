@@ -11,15 +11,15 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-33 bugs are open:
+30 bugs are open:
 
 | class | open |
 | --- | --- |
 | loss | 501, 880 |
-| wrong | 285, 288, 296, 297, 860, 1140, 1562, 1602 |
+| wrong | 285, 288, 296, 297, 860, 1140, 1602 |
 | leak | 923, 1290, 1591, 1721 |
 | crash | 1521 |
-| stall | 67, 75, 77, 81, 151, 924, 948, 1590, 1803, 1850 |
+| stall | 67, 75, 77, 81, 151, 924, 948, 1803, 1850 |
 | promise | 84, 257, 304, 701, 821, 981, 1724 |
 
 **Fixes that lack a step.** These count as `fixed` in the tables, but are not done:
@@ -33,8 +33,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 **What is left to try.** Each bug's entry has the design.
 
 - Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948 and 1140, and for the cores of 297, 501, 701 and 860.
-- A fix is left to try for one case of the loss 501, for the wrong answer 1602, and for the leaks 923, 1290 and 1591. So is one for 1521, 1590 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
-- No second reader has judged the remainders of 1562 and 1721, or that of 860 during a write hold and in a removed region.
+- A fix is left to try for one case of the loss 501, for the wrong answer 1602, and for the leaks 923, 1290 and 1591. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
+- No second reader has judged the remainder of 1721, or that of 860 during a write hold and in a removed region.
 - No fix has been tried for 257, 821, 981 and 1724, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
 
 **Checks.** No check but the test suite and the recorded history has run on the last change of the code.
@@ -535,7 +535,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [946](946-home-loss-during-replacement-blocks-move.md) | fixed | stall | After the loss of home during a replacement, `move-home` does not end. | LeaderConnectivityTest, RoutingHomeClientTest, `homelog_home_loss_during_replacement_blocks_move` |
 | [947](947-split-votes-delay-failover.md) | fixed | promise | The loss of home can take over 3 s, after split votes. | MemberGuardTest, `homelog_split_votes_delay_failover` † |
 | [948](948-reboot-during-cut-stops-writes.md) | open | stall | A power loss of home during a cut stops writes. 0.3.0 resumed. | `homelog_reboot_during_cut_stops_writes` |
-| [949](949-index-creation-excludes-cut-off-region.md) | fixed | stall | Creating the only index raises the cluster version past a cut-off region of 0.3.0. | ClusterVersionTest, `upgrade_index_creation_excludes_cut_off_region` |
+| [949](949-index-creation-excludes-cut-off-region.md) | fixed | stall | Creating the only index raises the cluster version past a cut-off region of 0.3.0. | ClusterVersionTest |
 | [950](950-unreadable-commit-state-never-heals.md) | fixed | stall | One bad sector in `commit.state` keeps a replica failed for good. | DiskErrorTest |
 | [951](951-point-in-time-fails-during-move.md) | fixed | stall | Scrolls, points in time and writes by query get 503 while a shard moves. | ScrollTest, StatsRoutesTest, `region_point_in_time_fails_during_move` |
 | [952](952-definition-change-blocks-restart-in-catch-up.md) | fixed | stall | After a restart in a catch-up, an index whose definition changed gets 503 until it ends. | `readpoint_definition_change_blocks_restart_in_catch_up` |
@@ -551,7 +551,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [962](962-command-refuses-documented-options.md) | fixed | promise | `rebuild` refuses `--setting sort=null`, and options beside `--file`. | `rebuild_command_refuses_documented_options`, RebuildCommandTest |
 | [963](963-factor-of-nested-path.md) | fixed | promise | `field_value_factor` of a `nested` path gets 500, and reads internal fields. | NestedScoreTest |
 | [964](964-price-change-moves-document.md) | fixed | promise | After the upgrade, a first price change can move a document in `_doc` order. | `upgrade_price_change_moves_document` AttributeUpdateTest |
-| [965](965-health-reports-version-before-reads.md) | fixed | promise | Health shows version 0.4 before that gateway accepts its features. | `upgrade_health_reports_version_before_reads`, GatewayRoleTest |
+| [965](965-health-reports-version-before-reads.md) | fixed | promise | Health shows version 0.4 before that gateway accepts its features. | none: those features no longer have a gate |
 | [966](966-nested-exists-omits-objects.md) | fixed | loss | `exists` of an object inside `nested` omits matches, and a delete by query removes them. | NestedQueryTest |
 | [967](967-restore-revives-strict.md) | fixed | loss | Restoring an index with a held region revives `dynamic: strict` and a forbidden rollback. A delete by query then removes a non-match. | CanaryRegionTest |
 | [968](968-retried-delete-removes-relisting.md) | fixed | loss | A retried versioned delete, which the manual calls safe, removes a confirmed relisting. 0.3.0 answered 409. | FeedReplayTest, WriteRulesTest |
@@ -597,7 +597,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1112](1112-object-assignment-refused.md) | fixed | promise | After the fix of 288, a script's assignment is refused beside a longer key. | ScriptedUpdateTest |
 | [1120](1120-restored-home-resumes-rebuild.md) | fixed | leak | A restored home finishes the backup's aborted rebuild during the hold, and a hidden field returns. | `operator_restored_home_resumes_rebuild` `operator_restored_home_resumes_rebuild --finish` |
 | [1121](1121-recover-keeps-ended-rebuild.md) | fixed | stall | `recover` does not repeat an abort or the deletion of a previous generation, so home rejects saved documents and the hold stays. | `operator_recover_keeps_ended_rebuild` `operator_recover_keeps_ended_rebuild --abort` |
-| [1140](1140-replayed-feed-revives-deleted-across-upgrade.md) | open | wrong | Across the upgrade from 0.4.0, a replayed feed revives a deleted listing. Remaining, and argued impossible: an id that was deleted under 0.3.0, or before the next new index, rebuild or leader (WriteRulesTest). | none; fixed part: `upgrade_replayed_feed_revives_deleted` |
+| [1140](1140-replayed-feed-revives-deleted-across-upgrade.md) | open | wrong | Across the upgrade from 0.4.0, a replayed feed revives a deleted listing. Remaining, and argued impossible: an id that was deleted under 0.3.0, or before the next new index, rebuild or leader (WriteRulesTest). | WriteRulesTest |
 | [1141](1141-stopped-consumer-outlives-lock.md) | fixed | wrong | A consumer of `changes --exec` outlives its lock. | `changes_stopped_consumer_outlives_lock` ChangesCommandTest |
 | [1142](1142-trigger-needs-update-privilege.md) | fixed | wrong | After the fix of 911, the PostgreSQL trigger needs the UPDATE privilege, and records a delete under a row policy. | `postgresql_trigger_needs_update_privilege` ClientExamplesIT |
 | [1143](1143-gzip-bulk-drops-later-member.md) | fixed | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | `writes_gzip_bulk_drops_later_member` HttpServerTest |
@@ -674,12 +674,12 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1555](1555-replay-fails-beside-unrelated-dotted-key.md) | fixed | loss | The fix of 880 does not apply to a document with any dotted key. | `writes_replay_fails_beside_unrelated_dotted_key` |
 | [1560](1560-paused-gateway-is-no-witness.md) | fixed | wrong | `recover` ignores a paused gateway that alone has served a lost write, and that gateway stops its region when it resumes. | ServedHistoryTest, RegionEvidenceTest, `readpoint_gateway_witness_is_lost` `readpoint_gateway_witness_is_lost --drain` |
 | [1561](1561-gateway-restart-erases-reported-loss.md) | fixed | wrong | A gateway's restart erases a loss that it has reported. | ServedHistoryTest, `readpoint_gateway_witness_is_lost --restart` |
-| [1562](1562-old-gateway-reads-within-hold.md) | open | wrong | A gateway of 0.4.0 serves the backup during the write hold. Remaining: a region in which a voting relay runs 0.4.0 too. | `upgrade_old_region_reads_within_hold`; fixed part: ServedHistoryTest, `upgrade_old_gateway_reads_within_hold`, `upgrade_old_gateway_reads_within_hold --no-witness` |
+| [1562](1562-old-gateway-reads-within-hold.md) | fixed | wrong | A gateway of 0.4.0 serves the backup during the write hold. | VersionGateTest |
 | [1570](1570-equal-delete-clears-lost-delete.md) | fixed | wrong | After `--allow-missing-deletes`, an `external_gte` delete with the backup's version lets a replay revive the listing. | LostDeleteTest |
 | [1571](1571-export-advises-deleting-restored-index.md) | fixed | promise | `export --data-dir` and `load` advise deleting an index that the new home has restored. | LogNodeExportTest |
 | [1572](1572-recover-names-region-without-export.md) | fixed | promise | `recover` names no step that works if only a gateway has served the lost writes. | RecoverCommandTest |
 | [1573](1573-recovered-indexes-share-uuid.md) | fixed | loss | The indexes that one recovery copies have the same uuid, so after their deletion a purge removes another index. | CatalogRecoveryTest |
-| [1590](1590-emptied-node-spreads-abandoned-restore.md) | open | stall | A node that starts empty during the hold makes an abandoned restore fence the intact home. Remaining: a node of 0.4.0 still does. | `ADOPTS_HELD` in `restore_fence.pml`; fixed part: TopologyGossipTest, `operator_emptied_gateway_spreads_abandoned_restore` |
+| [1590](1590-emptied-node-spreads-abandoned-restore.md) | fixed | stall | A node that starts empty during the hold makes an abandoned restore fence the intact home. | TopologyGossipTest, VersionGateTest, `operator_emptied_gateway_spreads_abandoned_restore` |
 | [1591](1591-skipped-exports-forget-revocations.md) | open | leak | A restore without its exports returns access to revoked nodes. Remaining: for names that only a region knows that is unreachable until the re-seed. | RestoredRevocationTest; fixed part: `security_skipped_exports_forget_revocations` |
 | [1600](1600-load-drops-reverting-write.md) | fixed | loss | `load` silently drops a write of the old home that gave a field its earlier value. | DocumentHistoryTest |
 | [1601](1601-load-drops-increment-before-different-versions.md) | fixed | loss | `load` silently drops an equal increment if the homes' external versions differ. | DocumentHistoryTest |

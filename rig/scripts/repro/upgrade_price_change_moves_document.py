@@ -30,13 +30,14 @@ def reproduce() -> list[str]:
         cluster.cli = harness.CLI
         for node in cluster.read_endpoints()["nodes"]:
             cluster.run_local("stop", node)
+        for node in cluster.read_endpoints()["nodes"]:
             cluster.run_local("start", node)
 
         def is_upgraded() -> bool:
             health = harness.send_request("GET", f"{cluster.get_url()}/_cluster/health").body
             return isinstance(health, dict) and (health.get("status"), health.get("cluster_version")) == (
                 "green",
-                "0.5",
+                "0.6",
             )
 
         assert harness.wait_until(is_upgraded, 90)

@@ -38,8 +38,8 @@ def reproduce() -> list[str]:
         deployment.stop_nodes()
         deployment.start_nodes()
         deployment.require_green()
-        if not wait_until(lambda: get_health(url).get("cluster_version") == "0.5", 60):
-            raise RuntimeError("the cluster version is below 0.5 after 60 s")
+        if not wait_until(lambda: get_health(url).get("cluster_version") == "0.6", 60):
+            raise RuntimeError("the cluster version is below 0.6 after 60 s")
         deployment.stop_nodes()
         restore_nodes(deployment, backup_directory)
         deployment.start_nodes()

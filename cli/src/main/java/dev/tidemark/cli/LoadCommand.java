@@ -1,7 +1,6 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.protocol.home.WritePriority;
 import dev.tidemark.tools.LiveDisplay;
@@ -266,7 +265,7 @@ final class LoadCommand implements Callable<Integer> {
                 new BulkWriter(target, RETRY_TIMEOUT),
                 indexName,
                 versioning,
-                acceptsPriority(target, display) ? priority.name().toLowerCase(Locale.ROOT) : null,
+                priority.name().toLowerCase(Locale.ROOT),
                 export == null ? null : export.getReplaceableSeqNo(),
                 export != null && export.areDeletesFinal(),
                 merger == null ? null : merger::addRow,
@@ -297,16 +296,6 @@ final class LoadCommand implements Callable<Integer> {
             }
         }
         return totals.get().rejectedCount();
-    }
-
-    /** A gateway of release 0.3.0 refuses the parameter, and may be a member until the cluster version is 0.4. */
-    private static boolean acceptsPriority(RestTarget target, LiveDisplay display) throws IOException {
-        String oldLabel = ClusterVersion.V0_3.getLabel();
-        return !sendWithRetries(target, RestRequest.create("GET", "/_cluster/health"), display)
-                .requireJson()
-                .path("cluster_version")
-                .asString(oldLabel)
-                .equals(oldLabel);
     }
 
     private static String formatTotals(DocumentUpload.Totals totals, long startNanos) {

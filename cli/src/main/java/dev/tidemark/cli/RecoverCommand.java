@@ -9,7 +9,6 @@ import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.ExportCoverage;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
-import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.export.AcceptedLoss;
 import dev.tidemark.tools.export.IndexExport;
@@ -113,13 +112,7 @@ final class RecoverCommand implements Callable<Integer> {
 
     private static void requireWriteHold(RestTarget target) throws IOException, InterruptedException {
         JsonNode replication = awaitLeader(target);
-        // A gateway of release 0.3.0 shows no hold.
-        RestResponse check = target.executeWithRetries(
-                RestRequest.create("POST", "/_write_hold/_check", ExportCoverage.NONE), LEADER_TIMEOUT);
-        if (check.status() == 400) {
-            throw new IllegalStateException("the gateway runs a release before 0.5.0, which cannot recover; upgrade"
-                    + " that one node, and run 'recover' again");
-        }
+
         if (!replication.hasNonNull("write_hold")) {
             throw new IllegalStateException(
                     "home holds no writes, so it is recovered or was never restored. If 'status' shows"

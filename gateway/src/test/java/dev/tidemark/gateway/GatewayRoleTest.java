@@ -8,7 +8,6 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -443,17 +442,6 @@ class GatewayRoleTest implements HomeClient, RegionReader {
                             .asBoolean())
                     .isEqualTo(tickSeqNo == point.seqNo());
         }
-    }
-
-    @Test
-    void asksForARetryWhileOnlyThisRegionLacksTheClusterVersion() throws IOException {
-        readsSucceed = true;
-        catalog = CATALOG.withClusterVersion(ClusterVersion.V0_3);
-        assertThat(connection.execute("GET /items/_changes", "").getText()).contains("400", "upgrade every node");
-
-        context.membership().getVersions().raiseRequiredVersion(ClusterVersion.LATEST);
-
-        assertThat(connection.execute("GET /items/_changes", "").getText()).contains("503", "try again");
     }
 
     @Test

@@ -64,7 +64,7 @@ public final class Schema {
 
     private final List<SortKey> sortKeys;
     private final AttributeFields attributeFields;
-    private final boolean compressesSources;
+
     private final DocumentLimits limits;
     private final Analyzer analyzer;
     private final Consumer<String> nameCheck;
@@ -104,7 +104,7 @@ public final class Schema {
         allFieldsByName = new LinkedHashMap<>();
         Stream.concat(fields.stream(), nestedMappings.stream().flatMap(nested -> nested.getFields().stream()))
                 .forEach(field -> allFieldsByName.put(field.getName(), field));
-        compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
+
         sortKeys = settings.has("sort") ? SortKey.parseKeys(settings.get("sort"), mappingsByPath) : List.of();
         limits = new DocumentLimits(this, root, indexingVersion);
         attributeFields = new AttributeFields(this);
@@ -126,7 +126,7 @@ public final class Schema {
         fields = scope == null ? original.fields : scope.getFields();
         sortKeys = original.sortKeys;
         attributeFields = original.attributeFields;
-        compressesSources = original.compressesSources;
+
         limits = original.limits;
         analyzer = original.analyzer;
     }
@@ -325,14 +325,6 @@ public final class Schema {
 
     public AttributeFields getAttributeFields() {
         return attributeFields;
-    }
-
-    /**
-     * Compression shrinks an index by a third, but costs microseconds for each hit, so it is off unless {@code index.codec}
-     * asks for it. It pays where the index would not fit the page cache. See journal/source-compression.md.
-     */
-    public boolean compressesSources() {
-        return compressesSources;
     }
 
     /** Returns the fields and multi-fields outside {@code nested} objects, or those of the scope, in name order. */

@@ -51,7 +51,7 @@ final class SimulatedRegion {
     static final ShardId SHARD = new ShardId(1, 1, 0);
 
     final Simulation simulation;
-    final Map<String, Integer> buildNumbersByNode = new HashMap<>();
+
     /** The relays without an entry have no acknowledgement marker. */
     final Map<String, SimulatedDisk> ackMarkerDisks = new HashMap<>();
 
@@ -171,7 +171,7 @@ final class SimulatedRegion {
 
     void startRelay(String name, SimulatedDisk disk, Settings settings) {
         RoleContext context = network.startRole(name, Role.RELAY, settings);
-        buildNumbersByNode.forEach(context.membership().getVersions()::observeBuildNumber);
+
         ReadPointService service = ReadPointService.start(
                 context,
                 disk,

@@ -101,7 +101,7 @@ public record BackupRoutes(RoleContext context, HomeCalls home) {
                 .thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 
-    /** Sends a {@link DeferReseedRequest} only to a leader that holds writes, because one of release 0.3.0 cannot decode it. */
+    /** During a write hold, the re-seed is deferred by default. */
     private CompletableFuture<RestResponse> reseedRegions(RestRequest request) {
         boolean beforeLoad = request.getBoolean("before_load", false);
         Predicate<CatalogResponse> isDeferred =

@@ -89,7 +89,7 @@ public record WriteHoldRoutes(HomeCalls home, String region) {
         return loaded;
     }
 
-    /** Sends {@code change} only to a leader that holds writes, because one of release 0.3.0 cannot decode it. */
+    /** Sends {@code change} only to a leader that holds writes. */
     private CompletableFuture<RestResponse> changeHold(RestRequest request, CatalogChange change) {
         return home.callIdempotent(request, new GetCatalogRequest())
                 .thenCompose(current -> current.catalog().writeHold() == null

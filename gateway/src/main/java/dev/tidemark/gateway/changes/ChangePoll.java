@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.changes;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.read.FreshnessDemand;
@@ -10,7 +9,6 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.search.ReadResponse;
 import dev.tidemark.gateway.search.ResponseWriter;
-import dev.tidemark.gateway.search.SearchVersionCheck;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,15 +42,11 @@ final class ChangePoll {
 
     private void readPage(@Nullable ChangeCursor cursor) {
         awaitStep(
-                feed.reader().readDocuments(demand, session -> {
-                    if (!session.getCatalog().supports(ClusterVersion.V0_4)) {
-                        throw SearchVersionCheck.createError(
-                                "_changes",
-                                feed.context().membership().getVersions().getRequiredVersion());
-                    }
-                    return new ChangePage(feed, query, cursor, session, reservation.beginPage())
-                            .collectChanges(session);
-                }),
+                feed.reader()
+                        .readDocuments(
+                                demand,
+                                session -> new ChangePage(feed, query, cursor, session, reservation.beginPage())
+                                        .collectChanges(session)),
                 this::handleResult);
     }
 

@@ -21,7 +21,6 @@ import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lucene's default codec, with {@link MappedPostingsFormat}, a {@link FieldLengthFile}, and a cheaper merge of the
@@ -40,15 +39,13 @@ final class MergeCodec extends Lucene104Codec {
 
     private final DocValuesFormat newSourceFormat = new SourceFormat();
     private final BooleanSupplier writesNewFormats;
-    private final @Nullable DocValuesFormat sourceFormat;
 
-    /** {@code sourceFormat}, if not null, replaces Lucene's format for the sources while {@code writesNewFormats} is false. */
-    MergeCodec(BooleanSupplier writesNewFormats, @Nullable DocValuesFormat sourceFormat) {
+    /** {@code writesNewFormats} is false only in tests that need segments in the formats of release 0.3.0. */
+    MergeCodec(BooleanSupplier writesNewFormats) {
         this.writesNewFormats = writesNewFormats;
-        this.sourceFormat = sourceFormat;
     }
 
-    /** Returns whether a merge under the current cluster version would make the segment's text searches faster. */
+    /** Returns whether a merge would make the segment's text searches faster. */
     static boolean hasOldPostings(FieldInfos fields) {
         for (FieldInfo field : fields) {
             if (!field.name.equals(StoredDocuments.ID_FIELD)
@@ -64,9 +61,7 @@ final class MergeCodec extends Lucene104Codec {
         if (field.equals(StoredDocuments.SOURCE_FIELD) && writesNewFormats.getAsBoolean()) {
             return newSourceFormat;
         }
-        return sourceFormat != null && field.equals(StoredDocuments.SOURCE_FIELD)
-                ? sourceFormat
-                : super.getDocValuesFormatForField(field);
+        return super.getDocValuesFormatForField(field);
     }
 
     @Override

@@ -36,8 +36,7 @@ final class WriterConfigs {
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
         return new IndexWriterConfig(schema.getAnalyzer())
-                .setCodec(new MergeCodec(
-                        writesNewFormats, schema.compressesSources() ? new CompressedSourceFormat() : null))
+                .setCodec(new MergeCodec(writesNewFormats))
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new BackgroundMergeScheduler(mergeRunner, onMergeFailure))

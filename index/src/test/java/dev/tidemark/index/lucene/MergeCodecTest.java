@@ -61,7 +61,7 @@ class MergeCodecTest {
             throws IOException {
         Map<String, String> expected =
                 mergeSegments(Codec.getDefault(), segmentCount, segmentDocCount, deletionInterval);
-        assertThat(mergeSegments(new MergeCodec(() -> false, null), segmentCount, segmentDocCount, deletionInterval))
+        assertThat(mergeSegments(new MergeCodec(() -> false), segmentCount, segmentDocCount, deletionInterval))
                 .containsKeys("doc", "pos", "tim")
                 .isEqualTo(expected);
     }
@@ -76,7 +76,7 @@ class MergeCodecTest {
                 MergeScope.runMerge(merge, () -> super.doMerge(source, merge));
             }
         };
-        assertThat(mergeSegments(new MergeCodec(() -> true, null), segmentCount, segmentDocCount, deletionInterval))
+        assertThat(mergeSegments(new MergeCodec(() -> true), segmentCount, segmentDocCount, deletionInterval))
                 .containsKeys("doc", "mpl");
     }
 
@@ -84,7 +84,7 @@ class MergeCodecTest {
     void writesASegmentWhileTheClusterVersionRises() throws IOException {
         AtomicInteger fieldCount = new AtomicInteger();
         IndexWriterConfig config =
-                new IndexWriterConfig().setCodec(new MergeCodec(() -> fieldCount.incrementAndGet() > 1, null));
+                new IndexWriterConfig().setCodec(new MergeCodec(() -> fieldCount.incrementAndGet() > 1));
         try (IndexWriter writer = new IndexWriter(new MMapDirectory(path), config)) {
             for (int segmentCount = 0; segmentCount < 2; segmentCount++) {
                 writer.addDocument(List.of(

@@ -172,7 +172,7 @@ class PostingsCorruptionTest {
 
     private DirectoryReader writeIndex(Directory directory) throws IOException {
         IndexWriterConfig config =
-                new IndexWriterConfig().setUseCompoundFile(false).setCodec(new MergeCodec(() -> true, null));
+                new IndexWriterConfig().setUseCompoundFile(false).setCodec(new MergeCodec(() -> true));
         try (IndexWriter writer = new IndexWriter(directory, config)) {
             for (int docId = 0; docId < DOC_COUNT; docId++) {
                 StringBuilder text = new StringBuilder();

@@ -3,7 +3,6 @@ package dev.tidemark.tools.export;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -112,29 +111,15 @@ public final class ExportTarget {
         homeSeqNo = home.watermark();
     }
 
-    /** Returns whether the gateway and the leader run release 0.5.0 or later. Every log node is upgraded before a restore. */
-    private boolean hasCurrentLeader() {
-        return homeCatalog != null && (homeCatalog.writeHold() != null || homeCatalog.supports(ClusterVersion.V0_5));
-    }
-
     private @Nullable CatalogTransition findTransition() {
-        return hasCurrentLeader() ? header.createTransition(sharedSeqNo) : null;
+        return homeCatalog == null ? null : header.createTransition(sharedSeqNo);
     }
 
     /** Also applies without a write hold, whose end home checks by itself. */
     private void checkExportIsCurrent() throws IOException {
-        Map<String, Long> lostSeqNosByRegion = new TreeMap<>();
-        if (hasCurrentLeader()) {
-            lostSeqNosByRegion.putAll(new WriteHoldClient(gateway)
-                    .checkRegions(header.createCoverage(false))
-                    .lostSeqNosByRegion());
-        } else {
-            fetchRegionsAwaitingReseed()
-                    .forEach(region -> lostSeqNosByRegion.put(
-                            region.getKey(),
-                            region.getValue().required("watermark").asLong()));
-            lostSeqNosByRegion.values().removeIf(seqNo -> seqNo <= header.watermark());
-        }
+        Map<String, Long> lostSeqNosByRegion = new TreeMap<>(new WriteHoldClient(gateway)
+                .checkRegions(header.createCoverage(false))
+                .lostSeqNosByRegion());
         if (!lostSeqNosByRegion.isEmpty()) {
             throw new IOException("the export ends at seq_no " + header.watermark() + ", but the regions "
                     + lostSeqNosByRegion.keySet() + " hold other lost writes through "
@@ -153,25 +138,11 @@ public final class ExportTarget {
                 .toList();
     }
 
-    /** Returns home's state. A gateway of release 0.3.0 rejects that request, and describes only its region. */
+    /** Returns home's state.  */
     private RegionHistory fetchCurrentHistory() throws IOException {
         RestResponse response =
                 gateway.executeWithRetries(RestRequest.create("GET", "/_history/home"), IndexExport.RETRY_TIMEOUT);
-        if (response.status() != 400) {
-            return Json.MAPPER.treeToValue(response.requireJson(), RegionHistory.class);
-        }
-        if (conflictsWithHome(IndexExport.fetchHistory(gateway))) {
-            throw new IOException(
-                    "the region serves another history than home's; load the export through an upgraded gateway, or after the re-seed");
-        }
-        sendIdempotent("POST", "/_refresh", "");
-        return IndexExport.fetchHistory(gateway);
-    }
-
-    private static boolean conflictsWithHome(RegionHistory region) {
-        return region.homeEpochs() != null
-                && new History(region.epochs()).findCommonSeqNo(region.watermark(), new History(region.homeEpochs()))
-                        < region.watermark();
+        return Json.MAPPER.treeToValue(response.requireJson(), RegionHistory.class);
     }
 
     /** Waits until the rows are searchable in the gateway's region, unless only a re-seed can make them so. */
@@ -260,8 +231,7 @@ public final class ExportTarget {
         ServedIndex index = findHomeIndex().orElse(null);
         if (index == null
                 || homeCatalog == null
-                || (homeCatalog.writeHold() != null && homeCatalog.writeHold().backupSeqNo() > 0)
-                || !(homeCatalog.supports(ClusterVersion.V0_5) || homeCatalog.lastRecovery() != null)) {
+                || (homeCatalog.writeHold() != null && homeCatalog.writeHold().backupSeqNo() > 0)) {
             return null;
         }
         MergeBase base;
@@ -391,7 +361,7 @@ public final class ExportTarget {
                         .isEmpty()) {
             Map<String, Object> body =
                     new TreeMap<>(Map.of("settings", exported.settings(), "mappings", exported.mappings()));
-            if (hasCurrentLeader()) {
+            if (homeCatalog != null) {
                 // Home has accepted this definition before.
                 body.put(RebuildOptions.CONFIRMED_FIELDS_KEY, List.of("_source"));
             }
@@ -548,13 +518,7 @@ public final class ExportTarget {
                                 sharedSeqNo,
                                 "coverage",
                                 header.createCoverage(allowsMissingWrites)));
-        if (response.status() == 400
-                && (response.describe().contains("no handler found")
-                        || response.describe().contains("[coverage]"))) {
-            log.accept(
-                    "a gateway before release 0.5.0 cannot end a write hold; load each file through an upgraded gateway");
-            return 0;
-        }
+
         JsonNode result = response.requireJson();
         if (result.has("write_hold")) {
             log.accept("home holds writes until the exports of " + result.requiredAt("/write_hold/pending")

@@ -94,21 +94,6 @@ public final class DocumentUpload {
                     : new DocumentRecord.Put(rowSeqNo, 0, id, rowVersion, external, source);
         }
 
-        /** Returns whether it is a tombstone of release 0.3.0, which cluster version 0.3 stores alike without {@code externalVersion}. */
-        boolean isLegacyDelete() {
-            ExternalVersion external = toRecord(0).externalVersion();
-            return source.length == 0
-                    && external.origin() == ExternalVersion.Origin.EARLIER_DELETE
-                    && Objects.equals(version, external.value());
-        }
-
-        /** The same for a live document of that release. */
-        boolean isLegacyPut() {
-            DocumentRecord record = toRecord(0);
-            return record instanceof DocumentRecord.Put
-                    && record.externalVersion().isInexactPut(record.version());
-        }
-
         Item toUnversionedDelete() {
             return new Item(lineNumber, id, null, null, seqNo, new byte[0]);
         }
@@ -142,7 +127,7 @@ public final class DocumentUpload {
 
     private final BulkWriter writer;
     private final String bulkPath;
-    private final @Nullable String priority;
+
     private final Versioning versioning;
     private final @Nullable Long maxReplacedSeqNo;
     private final boolean deletesAreFinal;
@@ -161,13 +146,13 @@ public final class DocumentUpload {
     /**
      * {@code rejectionConsumer} is called from several threads. With a {@code maxReplacedSeqNo}, a row is rejected if its
      * document was written after that position, unless it is a delete and {@code deletesAreFinal}. A {@code conflictConsumer} receives
-     * such rows instead, and they are not counted. {@code priority} is null at cluster version 0.3, whose gateways refuse it.
+     * such rows instead, and they are not counted.
      */
     public DocumentUpload(
             BulkWriter writer,
             String indexName,
             Versioning versioning,
-            @Nullable String priority,
+            String priority,
             @Nullable Long maxReplacedSeqNo,
             boolean deletesAreFinal,
             @Nullable IOConsumer<Item> conflictConsumer,
@@ -176,10 +161,9 @@ public final class DocumentUpload {
         this.conflictConsumer = conflictConsumer;
         this.maxReplacedSeqNo = maxReplacedSeqNo;
         this.writer = writer;
-        this.priority = priority;
+
         this.versioning = versioning;
-        this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk"
-                + (priority == null ? "" : "?priority=" + priority);
+        this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk" + "?priority=" + priority;
         this.rejectionConsumer = rejectionConsumer;
     }
 
@@ -266,8 +250,7 @@ public final class DocumentUpload {
                 action.put("version", Objects.requireNonNullElse(item.version(), INITIAL_VERSION))
                         .put("version_type", "external_gte");
             }
-            if (item.externalVersion() != null
-                    && !(priority == null && (item.isLegacyDelete() || item.isLegacyPut()))) {
+            if (item.externalVersion() != null) {
                 action.put(ExternalVersion.FIELD_NAME, item.externalVersion());
             }
             boolean deletes = item.source().length == 0;

@@ -161,6 +161,7 @@ class ExportTargetTest {
         var index = new IndexMetadata(INDEX.id(), "items", List.of(), Map.of(), null)
                 .withChanges(ChangePositions.NONE.recordSettings(List.of("allow_recreate"), EXPORT_SEQ_NO));
         exportedCatalog = EncodedCatalog.encodeCatalog(EMPTY_CATALOG.withIndexes(List.of(index)));
+        addRoute("/_history/catalog/_recover", 200, EncodedCatalog.encodeCatalog(createRecoveredCatalog()));
 
         ExportTarget target = createTarget(true);
         target.prepareIndex();
@@ -357,6 +358,10 @@ class ExportTargetTest {
     }
 
     private void reportLostHistory(long watermark) {
+        addRoute(
+                "/_write_hold/_check",
+                200,
+                Map.of("lostSeqNosByRegion", watermark > EXPORT_SEQ_NO ? Map.of("eu", watermark) : Map.of()));
         addRoute(
                 "/_replication",
                 200,
