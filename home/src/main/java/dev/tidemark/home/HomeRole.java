@@ -1,5 +1,7 @@
 package dev.tidemark.home;
 
+import dev.tidemark.home.store.GeneratedRows;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.channel.DiskProbe;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
@@ -65,7 +67,7 @@ public final class HomeRole implements AutoCloseable {
     private final HomeVerifyService verifyService;
     private final HomeStateMachine stateMachine;
 
-    private HomeRole(RoleContext context, Path directory) {
+    private HomeRole(RoleContext context, Path directory, @Nullable GeneratedRows generatedRows) {
         this.context = context;
         corruptionCounter = context.metrics().counter("tidemark.home.store.corruptions");
         sequencerLoop = new ThreadEventLoop("home-sequencer", context.settings().get(CoreSettings.TIMER_SCALE));
@@ -78,7 +80,8 @@ public final class HomeRole implements AutoCloseable {
                 context.getTopology(),
                 computeStoreMemory(context),
                 this::syncChannel,
-                this::rejoinAfterCorruption);
+                this::rejoinAfterCorruption,
+ generatedRows);
         scrubber = new StoreScrubber(store, context.settings().get(HomeSettings.SCRUB_INTERVAL));
         diskSpaceMonitor = new DiskSpaceMonitor(
                 directory.resolve(STORE_DIRECTORY).toFile(),
@@ -111,7 +114,7 @@ public final class HomeRole implements AutoCloseable {
                     + "]: expected at most " + MAX_DOCUMENT_BYTES_LIMIT + " bytes, got " + maxDocumentBytes);
         }
         RocksLibrary.loadLibrary(directory.resolve("native"));
-        HomeRole role = new HomeRole(context, directory);
+        HomeRole role = new HomeRole(context, directory, GeneratedRows.loadRows(context.settings()));
         role.log.complete(RaftReplicatedLog.start(context, directory.resolve(RAFT_DIRECTORY), role.stateMachine));
         var _ = LeaderWarmUp.startWarmUp(context.getTopology());
         return role;

@@ -28,6 +28,12 @@ public final class HomeSettings {
     /** The native memory for the store's memtables and caches; {@code 0b} selects half of the heap size. */
     public static final Setting<Long> STORE_MEMORY = Setting.ofBytes("store.memory", "0b");
 
+    /**
+     * Gives one index documents that are computed instead of stored, which saves a log node 0.55 GB of disk per million. It is off
+     * because they are synthetic. Turn it on for a benchmark that exceeds the disk; see journal/generated-store.md.
+     */
+    public static final Setting<String> GENERATED_ROWS = new Setting<>("store.generated_rows", "", text -> text);
+
     /** The time between two verifications of all checksums in the store. */
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration("store.scrub_interval", "6h");
 

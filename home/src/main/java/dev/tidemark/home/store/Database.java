@@ -130,19 +130,24 @@ final class Database implements AutoCloseable {
         return progress;
     }
 
-    DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) throws RocksDBException {
+    DocumentState readDocument(
+            DocumentKey key, Predicate<DocumentState> needsSource, @Nullable GeneratedIndex generated)
+            throws RocksDBException {
         byte[] keyBytes = key.encodeKey();
         byte[] cached = rowCache.findValue(keyBytes);
-        DocumentState state =
-                cached == null ? null : completeState(key, keyBytes, MetadataRow.decodeValue(cached), needsSource);
+        DocumentState state = cached == null
+                ? null
+                : completeState(key, keyBytes, MetadataRow.decodeValue(cached), needsSource, generated);
         long incompleteSeqNo = 0;
         while (state == null) {
             byte[] value = db.get(metadata, options.read, keyBytes);
-            if (value == null) {
+            MetadataRow row = value != null
+                    ? MetadataRow.decodeValue(value)
+                    : generated == null ? null : generated.findRow(key.id());
+            if (row == null) {
                 return DocumentState.ABSENT;
             }
-            MetadataRow row = MetadataRow.decodeValue(value);
-            state = completeState(key, keyBytes, row, needsSource);
+            state = completeState(key, keyBytes, row, needsSource, generated);
             // A write between the lookups has replaced the metadata too.
             if (state == null && row.seqNo() == incompleteSeqNo) {
                 throw row.createMissingSourceFailure(key.id());
@@ -154,13 +159,15 @@ final class Database implements AutoCloseable {
 
     /** Returns null if the source is needed and is not the one that {@code row} rests on. */
     private @Nullable DocumentState completeState(
-            DocumentKey key, byte[] keyBytes, MetadataRow row, Predicate<DocumentState> needsSource)
+            DocumentKey key, byte[] keyBytes, MetadataRow row, Predicate<DocumentState> needsSource, @Nullable GeneratedIndex generated)
             throws RocksDBException {
         DocumentState state = row.toState(null);
         if (!row.isLive() || !needsSource.test(state)) {
             return state;
         }
-        byte[] base = sourceCache.findValue(row.getSourceSeqNo());
+        byte[] base = generated != null && generated.hasSource(row)
+                ? generated.createSourceValue(row)
+                : sourceCache.findValue(row.getSourceSeqNo());
         if (base == null) {
             base = db.get(sources, options.read, keyBytes);
             if (base != null) {
@@ -292,7 +299,7 @@ final class Database implements AutoCloseable {
     }
 
     /** Scans one snapshot, which lives only for this call. Returns empty if it precedes {@code minimumSeqNo}. */
-    Optional<RangeScan> scanRange(BackfillRequest request, long minimumSeqNo) throws RocksDBException {
+    Optional<RangeScan> scanRange(BackfillRequest request, long minimumSeqNo, @Nullable GeneratedRows generatedRows) throws RocksDBException {
         Snapshot snapshot = Objects.requireNonNull(db.getSnapshot());
         try (Slice end = new Slice(DocumentKey.encodeBound(
                         request.indexId(), request.range().end()));
@@ -304,7 +311,7 @@ final class Database implements AutoCloseable {
             }
             SourceCodec codec = dictionaries.findCodec(request.indexId(), readOptions);
             try (RangeScanner scanner = new RangeScanner(
-                    db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions), codec)) {
+                    db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions), codec, GeneratedIndex.findIndex(generatedRows, state.get().catalog(), request.indexId()))) {
                 return Optional.of(scanner.scanRange(request, state.get()));
             }
         } finally {

@@ -54,6 +54,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private final StoreOptions options;
     private final AppliedState emptyState;
     private final Consumer<String> corruptionListener;
+    private final @Nullable GeneratedRows generatedRows;
     private final AtomicBoolean corrupt = new AtomicBoolean();
 
     /** The write lock excludes every use of the native handles while they are closed. */
@@ -66,20 +67,33 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private volatile AppliedState state;
     private volatile LogPosition durablePosition = LogPosition.NONE;
 
-    /**
-     * Opens or creates the store.
-     *
-     * @param beforeFlush runs before any written update becomes durable
-     * @param corruptionListener receives a message that names the corrupt file, once per corrupt state, possibly
-     *     during this call. It must not block.
-     */
+    /** Opens or creates a store without generated rows. */
     public DocumentStore(
             Path directory,
             Topology topology,
             long memoryBytes,
             Runnable beforeFlush,
             Consumer<String> corruptionListener) {
+        this(directory, topology, memoryBytes, beforeFlush, corruptionListener, null);
+    }
+
+    /**
+     * Opens or creates the store.
+     *
+     * @param beforeFlush runs before any written update becomes durable
+     * @param corruptionListener receives a message that names the corrupt file, once per corrupt state, possibly
+     *     during this call. It must not block.
+     * @param generatedRows must be the same at each opening, and on each log node
+     */
+    public DocumentStore(
+            Path directory,
+            Topology topology,
+            long memoryBytes,
+            Runnable beforeFlush,
+            Consumer<String> corruptionListener,
+            @Nullable GeneratedRows generatedRows) {
         this.directory = directory;
+        this.generatedRows = generatedRows;
         this.options = new StoreOptions(memoryBytes, beforeFlush);
         this.emptyState = AppliedState.createEmpty(topology);
         this.corruptionListener = corruptionListener;
@@ -126,7 +140,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     @Override
     public DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) {
-        return runTimedOperation(readStartNanosByThread, database -> database.readDocument(key, needsSource));
+        return runTimedOperation(readStartNanosByThread, database -> database.readDocument(key, needsSource, GeneratedIndex.findIndex(generatedRows, state.catalog(), key.indexId())));
     }
 
     /** Returns the retained receipts, or empty if the store has none or is unusable. Counts as a call that changes the state. */
@@ -151,7 +165,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** Returns a non-empty prefix of the requested range, or empty if the state precedes {@code minimumSeqNo}. */
     public Optional<RangeScan> scanRange(BackfillRequest request, long minimumSeqNo) {
-        return useDatabase(database -> database.scanRange(request, minimumSeqNo));
+        return useDatabase(database -> database.scanRange(request, minimumSeqNo, generatedRows));
     }
 
     /** Applies {@code updates}, which are consecutive and not empty, atomically. They are durable after a flush. */

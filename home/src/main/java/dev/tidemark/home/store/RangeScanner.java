@@ -1,5 +1,6 @@
 package dev.tidemark.home.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
@@ -22,12 +23,14 @@ final class RangeScanner implements AutoCloseable {
     private final RocksIterator metadata;
     private final RocksIterator sources;
     private final SourceCodec codec;
+    private final @Nullable GeneratedIndex generated;
 
-    /** The live documents between the positions of {@code sources} and {@code metadata}. Each has one source. */
+    /** The stored sources between the position of {@code sources} and the current row. */
     private int skippedCount = MAX_STEP_COUNT;
 
-    RangeScanner(RocksIterator metadata, RocksIterator sources, SourceCodec codec) {
+    RangeScanner(RocksIterator metadata, RocksIterator sources, SourceCodec codec, @Nullable GeneratedIndex generated) {
         this.codec = codec;
+        this.generated = generated;
         this.metadata = metadata;
         this.sources = sources;
     }
@@ -39,8 +42,10 @@ final class RangeScanner implements AutoCloseable {
         long remainingBytes = Math.min(request.maxBytes(), MAX_CHUNK_BYTES);
         long previousHash = -1;
         int scannedKeyCount = 0;
-        for (metadata.seek(DocumentKey.encodeBound(request.indexId(), start)); metadata.isValid(); metadata.next()) {
-            byte[] key = metadata.key();
+        MetadataCursor stored = MetadataCursor.ofIterator(metadata, DocumentKey.encodeBound(request.indexId(), start));
+        MetadataCursor cursor = generated == null ? stored : generated.mergeRows(stored, request);
+        for (MetadataCursor.Entry entry = cursor.readEntry(); entry != null; entry = cursor.readEntry()) {
+            byte[] key = entry.key();
             long hash = DocumentKey.decodeHash(key);
             boolean full = remainingBytes <= 0 || scannedKeyCount >= MAX_SCANNED_KEY_COUNT;
             if (full && scannedKeyCount > 0 && hash != previousHash) {
@@ -49,10 +54,10 @@ final class RangeScanner implements AutoCloseable {
             }
             previousHash = hash;
             scannedKeyCount++;
-            MetadataRow document = MetadataRow.decodeValue(metadata.value());
+            MetadataRow document = entry.row();
             boolean live = document.isLive();
-            if (document.seqNo() <= request.sinceSeqNo()) {
-                skippedCount += live ? 1 : 0;
+            if (document.seqNo() <= request.sinceSeqNo() || (!live && request.omitsTombstones())) {
+                skippedCount += live && (generated == null || !generated.hasSource(document)) ? 1 : 0;
                 continue;
             }
             String id = DocumentKey.decodeId(key);
@@ -73,12 +78,22 @@ final class RangeScanner implements AutoCloseable {
                         document.seqNo(), request.indexId(), id, document.version(), document.externalVersion()));
             }
         }
-        // An iterator also becomes invalid on an error, which must not pass for the end of the range.
-        metadata.status();
         return new RangeScan(state, new HashRange(start, end), records);
     }
 
     private byte[] readSource(byte[] key, MetadataRow document) throws RocksDBException {
+        byte[] value = generated != null && generated.hasSource(document)
+                ? generated.createSourceValue(document)
+                : readSourceValue(key);
+        byte[] source = document.restoreSource(value, codec);
+        if (source == null) {
+            sources.status();
+            throw document.createMissingSourceFailure(DocumentKey.decodeId(key));
+        }
+        return source;
+    }
+
+    private byte @Nullable [] readSourceValue(byte[] key) {
         if (skippedCount < MAX_STEP_COUNT) {
             for (int step = 0; step <= skippedCount && sources.isValid(); step++) {
                 sources.next();
@@ -87,13 +102,7 @@ final class RangeScanner implements AutoCloseable {
             sources.seek(key);
         }
         skippedCount = 0;
-        boolean found = sources.isValid() && Arrays.equals(sources.key(), key);
-        byte[] source = document.restoreSource(found ? sources.value() : null, codec);
-        if (source == null) {
-            sources.status();
-            throw document.createMissingSourceFailure(DocumentKey.decodeId(key));
-        }
-        return source;
+        return sources.isValid() && Arrays.equals(sources.key(), key) ? sources.value() : null;
     }
 
     @Override

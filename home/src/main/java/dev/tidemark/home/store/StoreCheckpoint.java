@@ -44,7 +44,7 @@ public final class StoreCheckpoint {
                 Database database = new Database(directory, options, true)) {
             for (long startHash = 0; startHash < HashRange.HASH_COUNT; ) {
                 HashRange range = new HashRange(startHash, HashRange.HASH_COUNT);
-                RangeScan scan = database.scanRange(new BackfillRequest(indexId, range, 0, 0, SCAN_BYTES), 0)
+                RangeScan scan = database.scanRange(new BackfillRequest(indexId, range, 0, 0, SCAN_BYTES), 0, null)
                         .orElseThrow();
                 consumer.accept(scan.records());
                 startHash = scan.range().end();
@@ -61,7 +61,7 @@ public final class StoreCheckpoint {
                 Database database = new Database(directory, options, true)) {
             for (String id : ids) {
                 database
-                        .scanRange(new BackfillRequest(indexId, HashRange.ofId(id), 0, 0, SCAN_BYTES), 0)
+                        .scanRange(new BackfillRequest(indexId, HashRange.ofId(id), 0, 0, SCAN_BYTES), 0, null)
                         .orElseThrow()
                         .records()
                         .stream()

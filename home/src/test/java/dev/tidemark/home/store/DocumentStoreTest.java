@@ -102,6 +102,21 @@ class DocumentStoreTest {
     }
 
     @Test
+    void omitsTombstonesOnRequest() {
+        writeDocuments(300);
+
+        RangeScan scan = store.scanRange(new BackfillRequest(INDEX_ID, HashRange.ALL, 0, 0, 1 << 20, true), 0)
+                .orElseThrow();
+
+        assertThat(scan.records().stream().map(DocumentStoreTest::describeRecord))
+                .hasSizeLessThan(expected.size())
+                .containsExactlyInAnyOrderElementsOf(expected.values().stream()
+                        .filter(record -> record instanceof DocumentRecord.Put)
+                        .map(DocumentStoreTest::describeRecord)
+                        .toList());
+    }
+
+    @Test
     void writesTheFormatOfThePreviousReleaseUntilTheClusterVersionRises() throws RocksDBException {
         assertThat(readCheckpointFormatVersion("before")).isEqualTo(3);
 

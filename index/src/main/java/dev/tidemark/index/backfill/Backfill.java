@@ -65,6 +65,7 @@ public final class Backfill {
     private final ChunkSource source;
     private final ShardWriter shardWriter;
     private final BackfillWriter writer;
+    private final boolean startsEmpty;
     private final ChunkSizer sizer = new ChunkSizer();
 
     /** Consecutive, from the cursor on. */
@@ -100,6 +101,7 @@ public final class Backfill {
         shardWriter = writer;
         this.writer = new BackfillWriter(writer, progress.liveFromSeqNo(), startsEmpty);
         this.progress = progress;
+        this.startsEmpty = startsEmpty;
     }
 
     /** Starts beside a subscription after {@code seqNo}. {@code onComplete} runs when the last chunk is indexed, and the final merges have ended. */
@@ -188,7 +190,7 @@ public final class Backfill {
 
     private void requestChunk(Slice slice) {
         BackfillRequest request = new BackfillRequest(
-                shard.indexId(), slice.range, slice.sinceSeqNo, dispatchedSeqNo, environment.chunkBytes());
+                shard.indexId(), slice.range, slice.sinceSeqNo, dispatchedSeqNo, environment.chunkBytes(), startsEmpty);
         slice.minimumMark = dispatchedSeqNo;
         scope.awaitResponse(
                 source.fetchChunk(request),

@@ -62,6 +62,11 @@ public final class BenchOptions {
     @Option(names = "--replace-index", description = "Delete the index first if it exists.")
     boolean replaceIndex;
 
+    @Option(
+            names = "--generated-store",
+            description = "The cluster's store.generated_rows has the listings; load them by a rebuild from home.")
+    boolean generatedStore;
+
     @Option(names = "--load-only", description = "Load the listings and stop.")
     boolean loadOnly;
 
@@ -306,6 +311,7 @@ public final class BenchOptions {
                 batchBulkSize >= 1 && batchBulkSize <= 100_000,
                 "--batch-size must be between 1 and 100000, got " + batchBulkSize);
         checkOption(batchAt == null || batchAt.compareTo(duration) < 0, "--batch-at must be less than --duration");
+        checkOption(!openSearch || !generatedStore, "--opensearch excludes --generated-store");
         checkOption(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
         SearchPhase.parsePhases(this);
     }
@@ -349,6 +355,7 @@ public final class BenchOptions {
         flags.put("warm-up", warmUp.toString());
         flags.put("duration", duration.toString());
         flags.put("max-lag", maxLag.toString());
+        flags.put("generated-store", String.valueOf(generatedStore));
         flags.put("load-only", String.valueOf(loadOnly));
         flags.put("skip-load", String.valueOf(skipLoad));
         flags.put("opensearch", String.valueOf(openSearch));

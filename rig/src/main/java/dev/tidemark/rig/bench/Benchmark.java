@@ -77,6 +77,9 @@ public final class Benchmark {
         }
         context.group().awaitBarrier();
         long loadStartNanos = System.nanoTime();
+        if (options.processIndex == 0 && options.generatedStore && !options.skipLoad) {
+            GeneratedLoad.backfillIndex(context);
+        }
         PartitionState state = prepareListings();
         Report report = new Report(context, (System.nanoTime() - loadStartNanos) / 1e9);
         if (options.loadOnly) {
@@ -165,7 +168,7 @@ public final class Benchmark {
         Partition partition = context.assignment().partition();
         PartitionState state =
                 partition == null ? null : options.skipLoad ? restoreState(partition) : loadListings(partition);
-        long ownCount = state == null ? 0 : state.streamLiveSlots().count();
+        long ownCount = state == null ? 0 : state.countLiveListings();
         long liveCount =
                 context.group().exchangeValues(ownCount, Long.class).stream().reduce(0L, Long::sum);
         for (String region : context.assignment().probedRegions()) {
@@ -206,7 +209,9 @@ public final class Benchmark {
     }
 
     private PartitionState loadListings(Partition partition) throws IOException {
-        ListingLoader.loadListings(createEncoder(partition), context.openHome(), options.settleTimeout, context.log());
+        if (!options.generatedStore) {
+            ListingLoader.loadListings(createEncoder(partition), context.openHome(), options.settleTimeout, context.log());
+        }
         PartitionState state = PartitionState.createLoaded(options.seed, options.listingCount, partition);
         saveState(state);
         return state;
@@ -243,7 +248,7 @@ public final class Benchmark {
                 .flatMap(Arrays::stream)
                 .toList();
         long liveCount = states.stream()
-                .mapToLong(state -> state.streamLiveSlots().count())
+                .mapToLong(PartitionState::countLiveListings)
                 .sum();
         List<String> regions = context.assignment().probedRegions();
         context.log().accept("comparing %,d listings in %s".formatted(liveCount, regions));

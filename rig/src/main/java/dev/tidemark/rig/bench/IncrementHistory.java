@@ -1,5 +1,8 @@
 package dev.tidemark.rig.bench;
 
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import dev.tidemark.tools.client.WriteResult;
 import java.util.HashMap;
 import java.util.List;
@@ -9,17 +12,17 @@ import java.util.TreeSet;
 
 /**
  * The increments of a run: their count per listing, and the {@code seq_no} of the latest ones in a ring buffer. From these follows a listing's
- * count at any recent watermark, in memory that does not grow with the run. Thread-safe.
+ * count at any recent watermark, in memory that grows only with the incremented listings. Thread-safe.
  */
 final class IncrementHistory {
     /** At least {@code savedCount} increments have taken effect, and at most {@code unknownCount} more. */
     record Count(int savedCount, int unknownCount) {}
 
-    private final int[] savedCountsBySlot;
+    private final IntIntHashMap savedCountsBySlot = new IntIntHashMap();
     private final Map<Integer, Integer> unknownCountsBySlot = new HashMap<>();
 
     /** Positions number the saved increments from 1, in the order of their acknowledgements. 0 means none. */
-    private final int[] newestPositionsBySlot;
+    private final IntIntHashMap newestPositionsBySlot = new IntIntHashMap();
 
     private final int[] previousPositions;
     private final long[] seqNos;
@@ -33,9 +36,7 @@ final class IncrementHistory {
     private long maxSeqNo;
     private long maxEvictedSeqNo;
 
-    IncrementHistory(int slotCapacity, int ringCapacity) {
-        savedCountsBySlot = new int[slotCapacity];
-        newestPositionsBySlot = new int[slotCapacity];
+    IncrementHistory(int ringCapacity) {
         previousPositions = new int[ringCapacity];
         seqNos = new long[ringCapacity];
         maxSeqNos = new long[ringCapacity];
@@ -66,9 +67,8 @@ final class IncrementHistory {
         maxSeqNo = Math.max(maxSeqNo, seqNo);
         seqNos[ringIndex] = seqNo;
         maxSeqNos[ringIndex] = maxSeqNo;
-        previousPositions[ringIndex] = newestPositionsBySlot[slot];
-        newestPositionsBySlot[slot] = lastPosition;
-        savedCountsBySlot[slot]++;
+        previousPositions[ringIndex] = newestPositionsBySlot.put(slot, lastPosition);
+        savedCountsBySlot.addTo(slot, 1);
     }
 
     synchronized int getBulkCount() {
@@ -85,21 +85,25 @@ final class IncrementHistory {
      * evicted count as unknown if {@code watermark} may precede them.
      */
     synchronized Count countIncrements(int slot, long watermark) {
-        if (slot >= savedCountsBySlot.length) {
-            return new Count(0, 0);
-        }
-        int savedCount = savedCountsBySlot[slot];
+        int savedCount = savedCountsBySlot.get(slot);
         int unknownCount = unknownCountsBySlot.getOrDefault(slot, 0);
         if (watermark < maxEvictedSeqNo) {
             return new Count(0, savedCount + unknownCount);
         }
-        int position = newestPositionsBySlot[slot];
+        int position = newestPositionsBySlot.get(slot);
         while (position > Math.max(0, lastPosition - seqNos.length)
                 && maxSeqNos[position % seqNos.length] > watermark) {
             savedCount -= seqNos[position % seqNos.length] > watermark ? 1 : 0;
             position = previousPositions[position % seqNos.length];
         }
         return new Count(savedCount, unknownCount);
+    }
+
+    /** Returns each slot with an increment that may have been saved, once or twice. */
+    synchronized IntStream streamSlots() {
+        return IntStream.concat(
+                Arrays.stream(savedCountsBySlot.keys().toArray()),
+                listSlotsWithUnknownIncrements().stream().mapToInt(Integer::intValue));
     }
 
     synchronized List<Integer> listSlotsWithUnknownIncrements() {

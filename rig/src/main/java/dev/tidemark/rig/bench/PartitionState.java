@@ -1,5 +1,6 @@
 package dev.tidemark.rig.bench;
 
+import dev.tidemark.rig.workload.SlotRanking;
 import dev.tidemark.rig.workload.Partition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,25 +11,31 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every listing of one partition before or after a run, by slot, in 16 bytes each.
+ * Every listing of one partition before or after a run. Only one that a run has written takes memory, 20 bytes in the arrays.
  *
- * @param viewCounts null if all are 0 and no run has copied the state
+ * @param slots the written slots in ascending order. Any other slot is as the load has left it.
  */
 record PartitionState(
         long seed,
         long loadedCount,
         Partition partition,
         int nextRevision,
+        int[] slots,
         int[] contentRevisions,
         int[] priceRevisions,
         int[] versions,
-        int @Nullable [] viewCounts) {
+        int[] viewCounts) {
+    private static final ListingState LOADED = new ListingState(0, 0, 1);
+
+    PartitionState {
+        // A file of release 0.5.0 has every slot, and may lack the view counts.
+        slots = slots == null ? IntStream.range(0, versions.length).toArray() : slots;
+        viewCounts = viewCounts == null ? new int[versions.length] : viewCounts;
+    }
+
     static PartitionState createLoaded(long seed, long loadedCount, Partition partition) {
-        int slotCount = partition.getSlotCount(loadedCount);
-        int[] versions = new int[slotCount];
-        Arrays.fill(versions, 1);
-        return new PartitionState(
-                seed, loadedCount, partition, 1, new int[slotCount], new int[slotCount], versions, null);
+        int[] empty = {};
+        return new PartitionState(seed, loadedCount, partition, 1, empty, empty, empty, empty, empty);
     }
 
     static PartitionState readFile(Path file, long seed, long loadedCount, Partition partition) throws IOException {
@@ -45,42 +52,54 @@ record PartitionState(
         Files.write(file, CompressedCbor.encodeValue(this));
     }
 
-    /** Returns a copy in which the added slots are absent. */
-    PartitionState copyResized(int slotCount, int newNextRevision) {
-        return new PartitionState(
-                seed,
-                loadedCount,
-                partition,
-                newNextRevision,
-                Arrays.copyOf(contentRevisions, slotCount),
-                Arrays.copyOf(priceRevisions, slotCount),
-                Arrays.copyOf(versions, slotCount),
-                viewCounts == null ? new int[slotCount] : Arrays.copyOf(viewCounts, slotCount));
+    /** Returns a copy that accepts {@link #setListing} for {@code writtenSlots}, which may repeat. */
+    PartitionState copyWithSlots(IntStream writtenSlots, int newNextRevision) {
+        int[] sorted = IntStream.concat(Arrays.stream(slots), writtenSlots).toArray();
+        Arrays.parallelSort(sorted);
+        int[] newSlots = IntStream.range(0, sorted.length)
+                .filter(index -> index == 0 || sorted[index] != sorted[index - 1])
+                .map(index -> sorted[index])
+                .toArray();
+        int count = newSlots.length;
+        PartitionState copy = new PartitionState(
+                seed, loadedCount, partition, newNextRevision, newSlots, new int[count], new int[count], new int[count], new int[count]);
+        for (int slot : newSlots) {
+            copy.setListing(slot, getListing(slot));
+        }
+        return copy;
     }
 
     int getSlotCount() {
-        return versions.length;
+        return Math.max(partition.getSlotCount(loadedCount), slots.length == 0 ? 0 : slots[slots.length - 1] + 1);
     }
 
-    IntStream streamLiveSlots() {
-        return IntStream.range(0, versions.length).filter(slot -> versions[slot] > 0);
+    long countLiveListings() {
+        return getSlotCount() - streamAbsentSlots().count();
+    }
+
+    SlotRanking createRanking() {
+        return new SlotRanking(getSlotCount(), streamAbsentSlots().toArray());
+    }
+
+    /** Each slot beyond the loaded ones has had a create, and so is among {@code slots}. */
+    private IntStream streamAbsentSlots() {
+        return IntStream.range(0, slots.length).filter(index -> versions[index] == 0).map(index -> slots[index]);
     }
 
     ListingState getListing(int slot) {
-        return slot < versions.length
-                ? new ListingState(
-                        contentRevisions[slot],
-                        priceRevisions[slot],
-                        versions[slot],
-                        viewCounts == null ? 0 : viewCounts[slot])
-                : ListingState.ABSENT;
+        int index = Arrays.binarySearch(slots, slot);
+        if (index < 0) {
+            return slot < partition.getSlotCount(loadedCount) ? LOADED : ListingState.ABSENT;
+        }
+        return new ListingState(contentRevisions[index], priceRevisions[index], versions[index], viewCounts[index]);
     }
 
-    /** Only for a result of {@link #copyResized}. */
+    /** Only for a slot that was passed to {@link #copyWithSlots}. */
     void setListing(int slot, ListingState state) {
-        contentRevisions[slot] = state.contentRevision();
-        priceRevisions[slot] = state.priceRevision();
-        versions[slot] = state.version();
-        Objects.requireNonNull(viewCounts)[slot] = state.viewCount();
+        int index = Arrays.binarySearch(slots, slot);
+        contentRevisions[index] = state.contentRevision();
+        priceRevisions[index] = state.priceRevision();
+        versions[index] = state.version();
+        viewCounts[index] = state.viewCount();
     }
 }

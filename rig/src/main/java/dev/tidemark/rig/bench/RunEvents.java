@@ -107,41 +107,21 @@ final class RunEvents {
         RunClock clock = recorder.clock();
         long startTime = clock.toRunTime(offset);
         clock.sleepUntil(startTime);
-        String path = new ListingIndex(options.indexName).getPath("/_rebuild");
-        int generation = home.execute(RestRequest.create("POST", path, body))
-                .requireJson()
-                .path("generation")
-                .asInt(0);
+        RebuildPoller poller = new RebuildPoller(home, new ListingIndex(options.indexName), options.settleTimeout);
+        int generation = poller.startRebuild(body);
         log.accept("rebuilding as generation " + generation);
-        long lastDoneCount = -1;
-        long progressTime = clock.getTotalDuration().toNanos();
-        while (true) {
-            Thread.sleep(POLL_INTERVAL);
-            JsonNode status = home.executeWithRetries(RestRequest.create("GET", path), options.settleTimeout)
-                    .requireJson();
-            long doneCount = 0;
+        JsonNode lastStatus = poller.awaitEnd(clock.startNanos() + clock.getTotalDuration().toNanos(), status -> {
             for (Map.Entry<String, JsonNode> region : status.path("regions").properties()) {
-                doneCount += region.getValue().path("documents_done").asLong(0);
                 double seconds = (clock.getRunTime() - startTime) / 1e9;
-                if (region.getValue().path("state").asString("").equals("active")
+                if (RebuildPoller.isActive(region.getValue())
                         && rebuildSecondsByRegion.putIfAbsent(region.getKey(), seconds) == null) {
                     log.accept("%s switched to generation %d after %.1f s"
                             .formatted(region.getKey(), generation, seconds));
                 }
             }
-            if (doneCount > lastDoneCount) {
-                lastDoneCount = doneCount;
-                progressTime = Math.max(progressTime, clock.getRunTime());
-            }
-            String state = status.path("state").asString("");
-            if (List.of("active", "failed", "aborted").contains(state)
-                    || clock.getRunTime() - progressTime > options.settleTimeout.toNanos()) {
-                recorder.checks()
-                        .recordCheck(
-                                Check.EVENT, state.equals("active"), () -> "the rebuild did not finish: " + status);
-                return;
-            }
-        }
+        });
+        recorder.checks()
+                .recordCheck(Check.EVENT, RebuildPoller.isActive(lastStatus), () -> "the rebuild did not finish: " + lastStatus);
     }
 
     private void runOutage(String region, Duration offset, RunClock clock) throws IOException, InterruptedException {

@@ -1,5 +1,8 @@
 package dev.tidemark.rig.bench;
 
+import org.apache.lucene.internal.hppc.BitMixer;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import dev.tidemark.rig.workload.Write;
 import dev.tidemark.tools.client.WriteResult;
 import java.time.Duration;
@@ -17,7 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Every write of a run with its outcome, in 36 bytes each, linked per listing from newest to oldest. From it follows
+ * Every write of a run with its outcome, in 42 bytes each, linked per listing from newest to oldest. From it follows
  * the exact state of any listing at any watermark. One thread adds writes; any thread completes and reads them.
  */
 final class WriteHistory {
@@ -44,7 +47,10 @@ final class WriteHistory {
     private final int[] latencyMicros;
     /** Publishes {@link #versions} and {@link #latencyMicros}. */
     private final AtomicLongArray outcomes;
-    /** Per slot, the index of the newest write plus 1. Publishes the arrays that {@link #addWrite} fills. */
+    /**
+     * A hash table with linear probing: for each written slot, the index of its newest write plus 1. The key is that write's element of
+     * {@link #slots}. Publishes the arrays that {@link #addWrite} fills.
+     */
     private final AtomicIntegerArray newestIndexes;
 
     private final Map<Integer, Queue<Write>> unknownWritesBySlot = new ConcurrentHashMap<>();
@@ -53,7 +59,6 @@ final class WriteHistory {
     private final AtomicLong maxSeqNo = new AtomicLong();
     private final AtomicInteger writeCount = new AtomicInteger();
     private final AtomicInteger completedPrefixLength = new AtomicInteger();
-    private int slotCount;
 
     /** OpenSearch lets an edit that a delete has overtaken create the document again: {@code deletesAreFinal} false. */
     WriteHistory(
@@ -75,12 +80,9 @@ final class WriteHistory {
         versions = new int[kinds.length];
         latencyMicros = new int[kinds.length];
         outcomes = new AtomicLongArray(kinds.length);
-        slotCount = initialState.getSlotCount();
-        newestIndexes = new AtomicIntegerArray(slotCount + kinds.length / 6);
+        newestIndexes = new AtomicIntegerArray(kinds.length + kinds.length / 2);
         this.hasViews = hasViews;
-        increments = hasViews
-                ? new IncrementHistory(newestIndexes.length(), INCREMENT_RING_CAPACITY)
-                : new IncrementHistory(0, 0);
+        increments = new IncrementHistory(hasViews ? INCREMENT_RING_CAPACITY : 0);
         acknowledgedSeqNos = new AtomicLongArray(
                 Math.toIntExact(duration.plus(MAX_ACKNOWLEDGEMENT_DELAY).toMillis()));
     }
@@ -92,8 +94,7 @@ final class WriteHistory {
         slots[index] = write.slot();
         scheduledTimes[index] = scheduledTime;
         previousIndexes[index] = getNewestIndex(write.slot());
-        slotCount = Math.max(slotCount, write.slot() + 1);
-        newestIndexes.set(write.slot(), index + 1);
+        newestIndexes.set(findBucket(write.slot()), index + 1);
         writeCount.set(index + 1);
     }
 
@@ -245,11 +246,10 @@ final class WriteHistory {
 
     /** Returns the state that the saved writes give. Call it after the adding thread has ended. */
     PartitionState createFinalState() {
-        PartitionState state = initialState.copyResized(slotCount, toRevision(getWriteCount()));
-        for (int slot = 0; slot < slotCount; slot++) {
-            if (hasViews || getNewestIndex(slot) != NONE) {
-                state.setListing(slot, getFinalExpectation(slot).saved());
-            }
+        PartitionState state = initialState.copyWithSlots(
+                IntStream.concat(Arrays.stream(slots, 0, getWriteCount()), increments.streamSlots()), toRevision(getWriteCount()));
+        for (int slot : state.slots()) {
+            state.setListing(slot, getFinalExpectation(slot).saved());
         }
         return state;
     }
@@ -324,7 +324,18 @@ final class WriteHistory {
     }
 
     private int getNewestIndex(int slot) {
-        return slot < newestIndexes.length() ? newestIndexes.get(slot) - 1 : NONE;
+        int index = newestIndexes.get(findBucket(slot)) - 1;
+        // The adding thread may have given an empty bucket to another slot meanwhile.
+        return index != NONE && slots[index] == slot ? index : NONE;
+    }
+
+    /** Returns the bucket of {@code slot} in {@link #newestIndexes}, or else the empty one that it would take. */
+    private int findBucket(int slot) {
+        int bucket = Math.floorMod(BitMixer.mix(slot), newestIndexes.length());
+        for (int entry = newestIndexes.get(bucket); entry != 0 && slots[entry - 1] != slot; entry = newestIndexes.get(bucket)) {
+            bucket = (bucket + 1) % newestIndexes.length();
+        }
+        return bucket;
     }
 
     private int toIndex(Write write) {

@@ -33,8 +33,7 @@ final class WriteLoad {
         arrivalRandom = random.split();
         generator = new WriteGenerator(
                 encoder,
-                state.streamLiveSlots().toArray(),
-                state.getSlotCount(),
+                state.createRanking(),
                 state.nextRevision(),
                 writesPerSecond,
                 random);

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.command;
 
+import dev.tidemark.rig.workload.SlotRanking;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.SearchGenerator;
 import dev.tidemark.rig.workload.WriteEncoder;
@@ -35,7 +36,7 @@ final class DemoTraffic implements AutoCloseable {
         int listingCount = Math.toIntExact(encoder.listings().getLoadedCount());
         SplittableRandom random = new SplittableRandom(1);
         WriteGenerator generator = new WriteGenerator(
-                encoder, IntStream.range(0, listingCount).toArray(), listingCount, 1, rate, random.split());
+                encoder, new SlotRanking(listingCount, new int[0]), 1, rate, random.split());
         OpenLoop.createPoisson(System.nanoTime(), generator.getRequestsPerSecond(), RAMP, random)
                 .run(
                         UNLIMITED,

@@ -249,6 +249,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         }
         List<DocumentRecord> changed = history.listDocuments(request.indexId(), request.range(), state.seqNo()).stream()
                 .filter(document -> document.seqNo() > request.sinceSeqNo())
+                .filter(document -> !(request.omitsTombstones() && document instanceof DocumentRecord.Delete))
                 .toList();
         MemorySnapshot.Prefix<DocumentRecord> prefix =
                 MemorySnapshot.selectPrefix(changed, request.range(), request.maxBytes());

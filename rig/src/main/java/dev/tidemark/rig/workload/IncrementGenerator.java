@@ -19,7 +19,7 @@ public final class IncrementGenerator {
     private final Partition partition;
 
     /** A copy, because the {@link WriteGenerator} runs ahead of the requests that have been sent. */
-    private final AtomicIntegerArray slotsByRank;
+    private final SlotRanking ranking;
 
     private final ZipfSampler rankSampler;
     private final SplittableRandom random;
@@ -27,19 +27,19 @@ public final class IncrementGenerator {
     IncrementGenerator(
             ListingIndex index,
             Partition partition,
-            int[] slotsByRank,
+            SlotRanking ranking,
             ZipfSampler rankSampler,
             SplittableRandom random) {
         this.path = index.getPath("/_bulk");
         this.partition = partition;
-        this.slotsByRank = new AtomicIntegerArray(slotsByRank);
+        this.ranking = ranking;
         this.rankSampler = rankSampler;
         this.random = random;
     }
 
     /** Lets the listings that {@code sentBatch} creates replace the deleted ones. Thread-safe. */
     public void addCreatedListings(WriteBatch sentBatch) {
-        sentBatch.createdSlotsByRank().forEach(slotsByRank::set);
+        sentBatch.createdSlotsByRank().forEach(ranking::setSlot);
     }
 
     /** Not thread-safe. */
@@ -47,7 +47,7 @@ public final class IncrementGenerator {
         int[] slots = new int[BULK_SIZE];
         StringBuilder lines = new StringBuilder(BULK_SIZE * 128);
         for (int index = 0; index < BULK_SIZE; index++) {
-            slots[index] = slotsByRank.get(rankSampler.sampleRank(random));
+            slots[index] = ranking.getSlot(rankSampler.sampleRank(random));
             lines.append("{\"update\":{\"_id\":\"")
                     .append(partition.toId(slots[index]))
                     .append("\"}}\n")

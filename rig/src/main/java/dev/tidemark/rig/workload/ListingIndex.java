@@ -32,9 +32,14 @@ public record ListingIndex(String name, boolean hasViews) {
     /** Returns the request that creates the index. A null {@code replicaCount} leaves the cluster's default. */
     public RestRequest createIndexRequest(
             int shardCount, @Nullable Integer replicaCount, Map<String, String> extraSettings) {
+        return RestRequest.create("PUT", getPath(""), createIndexBody(shardCount, replicaCount, extraSettings));
+    }
+
+    public ObjectNode createIndexBody(
+            int shardCount, @Nullable Integer replicaCount, Map<String, String> extraSettings) {
         ObjectNode body = createLayout(shardCount, replicaCount);
         extraSettings.forEach(body.withObjectProperty("settings")::put);
-        return RestRequest.create("PUT", getPath(""), body);
+        return body;
     }
 
     /** Returns a rebuild's body whose mapping stems descriptions. No search of the standard mix depends on that. */

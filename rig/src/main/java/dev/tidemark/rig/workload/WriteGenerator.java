@@ -20,7 +20,7 @@ public final class WriteGenerator {
 
     private final WriteEncoder encoder;
     private final SplittableRandom random;
-    private final int[] slotsByRank;
+    private final SlotRanking ranking;
     private final ZipfSampler rankSampler;
     /** DELETE stands for both deletes and creates, which alternate. */
     private final List<Write.Kind> shuffledKinds = new ArrayList<>();
@@ -33,23 +33,22 @@ public final class WriteGenerator {
     private int nextSlot;
     private int nextRevision;
 
-    /** Takes ownership of {@code liveSlots}, whose order is the rank order. */
+    /** Takes ownership of {@code ranking}. */
     public WriteGenerator(
             WriteEncoder encoder,
-            int[] liveSlots,
-            int nextSlot,
+            SlotRanking ranking,
             int nextRevision,
             double writesPerSecond,
             SplittableRandom random) {
-        if (liveSlots.length < MIN_LIVE_LISTINGS) {
+        if (ranking.getRankCount() < MIN_LIVE_LISTINGS) {
             throw new IllegalArgumentException(
-                    "a write generator needs at least " + MIN_LIVE_LISTINGS + " listings, got " + liveSlots.length);
+                    "a write generator needs at least " + MIN_LIVE_LISTINGS + " listings, got " + ranking.getRankCount());
         }
         this.encoder = encoder;
         this.random = random;
-        this.slotsByRank = liveSlots;
-        this.rankSampler = new ZipfSampler(liveSlots.length, 0.9);
-        this.nextSlot = nextSlot;
+        this.ranking = ranking;
+        this.rankSampler = new ZipfSampler(ranking.getRankCount(), 0.9);
+        this.nextSlot = ranking.getInitialSlotCount();
         this.nextRevision = nextRevision;
         shuffledKinds.addAll(Collections.nCopies(4, Write.Kind.EDIT));
         shuffledKinds.addAll(Collections.nCopies(10, Write.Kind.PRICE_CHANGE));
@@ -64,9 +63,9 @@ public final class WriteGenerator {
         return requestsPerSecond;
     }
 
-    /** Returns a generator with the same popularity ranks. Must precede the first {@link #createBatch}. */
+    /** Returns a generator with the same popularity ranks. */
     public IncrementGenerator createIncrementGenerator(SplittableRandom incrementRandom) {
-        return new IncrementGenerator(encoder.index(), encoder.partition(), slotsByRank, rankSampler, incrementRandom);
+        return new IncrementGenerator(encoder.index(), encoder.partition(), ranking.copyInitialRanking(), rankSampler, incrementRandom);
     }
 
     /** Returns the next request. A tenth of all writes are single requests. */
@@ -94,13 +93,13 @@ public final class WriteGenerator {
             do {
                 rank = rankSampler.sampleRank(random);
             } while (rank == freeRank);
-            return new Write(kind, slotsByRank[rank], nextRevision++);
+            return new Write(kind, ranking.getSlot(rank), nextRevision++);
         }
         if (freeRank == NO_RANK) {
-            freeRank = random.nextInt(slotsByRank.length);
-            return new Write(Write.Kind.DELETE, slotsByRank[freeRank], nextRevision++);
+            freeRank = random.nextInt(ranking.getRankCount());
+            return new Write(Write.Kind.DELETE, ranking.getSlot(freeRank), nextRevision++);
         }
-        slotsByRank[freeRank] = nextSlot;
+        ranking.setSlot(freeRank, nextSlot);
         createdSlotsByRank.put(freeRank, nextSlot);
         freeRank = NO_RANK;
         return new Write(Write.Kind.CREATE, nextSlot++, nextRevision++);

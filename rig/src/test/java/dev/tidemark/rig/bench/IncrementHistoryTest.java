@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class IncrementHistoryTest {
-    private final IncrementHistory history = new IncrementHistory(1, 4);
+    private final IncrementHistory history = new IncrementHistory(4);
 
     private void addIncrement(long seqNo) {
         history.completeBulk(history.addBulk(), new int[] {0}, List.of(new WriteResult(200, seqNo, 1, "")));

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.workload;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -39,6 +40,35 @@ class WorkloadTest {
     }
 
     @Test
+    void samplesZipfProbabilitiesBeyondTheTable() {
+        int rankCount = 8 * ZipfSampler.MAX_TABLE_SIZE;
+        int sampleCount = 2_000_000;
+        ZipfSampler sampler = new ZipfSampler(rankCount, 0.9);
+        SplittableRandom random = new SplittableRandom(1);
+        int[] counts = new int[16];
+        double[] weights = new double[counts.length];
+        for (int index = 0; index < sampleCount; index++) {
+            counts[sampler.sampleRank(random) / (rankCount / counts.length)]++;
+        }
+        for (int rank = 0; rank < rankCount; rank++) {
+            weights[rank / (rankCount / counts.length)] += Math.pow(rank + 1, -0.9);
+        }
+        for (int bucket = 0; bucket < counts.length; bucket++) {
+            double expected = sampleCount * weights[bucket] / Arrays.stream(weights).sum();
+            assertThat((double) counts[bucket]).isCloseTo(expected, within(5 * Math.sqrt(expected)));
+        }
+    }
+
+    @Test
+    void ranksTheLiveSlotsInAscendingOrder() {
+        SlotRanking ranking = new SlotRanking(10, new int[] {0, 3, 4, 7, 9});
+        ranking.setSlot(1, 10);
+
+        assertThat(IntStream.range(0, ranking.getRankCount()).map(ranking::getSlot)).containsExactly(1, 10, 5, 6, 8);
+        assertThat(ranking.copyInitialRanking().getSlot(1)).isEqualTo(2);
+    }
+
+    @Test
     void generatesReproducibleListingsOfAbout900Bytes() {
         assertThat(new ListingGenerator(7, 1_000_000).createListing(5, 3))
                 .isEqualTo(LISTINGS.createListing(5, 3))
@@ -57,7 +87,7 @@ class WorkloadTest {
     void writesFollowTheMixAndTouchOnlyLiveListings() {
         WriteEncoder encoder = new WriteEncoder(LISTINGS, new ListingIndex("listings"), Partition.ALL);
         WriteGenerator generator = new WriteGenerator(
-                encoder, IntStream.range(0, 1000).toArray(), 1000, 1, 30_000, new SplittableRandom(1));
+                encoder, new SlotRanking(1000, new int[0]), 1, 30_000, new SplittableRandom(1));
         List<WriteBatch> batches =
                 Stream.generate(generator::createBatch).limit(20_000).toList();
         List<Write> writes =
