@@ -88,7 +88,7 @@ After a reboot of most log nodes, the last two rows [also need the third relay](
 
 A node keeps [`raft.retention_bytes`](../../docs/configuration.md#the-home-log) of the log that its store includes, so a longer outage of another node needs a
 checkpoint. A restart reduces that to 256 MB, which the node reads before it votes. The leader keeps up to `raft.max_retention_bytes` for a
-follower that is copying a checkpoint or catching up.
+follower that is copying a checkpoint or catching up. By default that is half of the free disk space plus the log's size, measured at each purge.
 
 The heap also limits retention, to one entry per 16 KiB of heap and, for such a follower, one per 2 KiB: 262,000 and 2.1
 million entries with 4 GiB, and an eighth of that with 1 GiB. A copy inside a region that outlasts the larger limit starts again.

@@ -1,7 +1,5 @@
 package dev.tidemark.home;
 
-import dev.tidemark.home.store.GeneratedRows;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.channel.DiskProbe;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
@@ -20,6 +18,7 @@ import dev.tidemark.home.leader.LostHistoryGuard;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.GeneratedRows;
 import dev.tidemark.home.store.PrefetchingReader;
 import dev.tidemark.home.store.RocksLibrary;
 import dev.tidemark.home.store.StoreScrubber;
@@ -36,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +81,7 @@ public final class HomeRole implements AutoCloseable {
                 computeStoreMemory(context),
                 this::syncChannel,
                 this::rejoinAfterCorruption,
- generatedRows);
+                generatedRows);
         scrubber = new StoreScrubber(store, context.settings().get(HomeSettings.SCRUB_INTERVAL));
         diskSpaceMonitor = new DiskSpaceMonitor(
                 directory.resolve(STORE_DIRECTORY).toFile(),

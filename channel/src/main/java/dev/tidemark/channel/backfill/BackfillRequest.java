@@ -13,7 +13,13 @@ import dev.tidemark.transport.Request;
  * @param maxBytes the chunk ends at the first hash boundary after this many bytes of source
  * @param omitsTombstones set by a shard that started empty, and so discards them. Release 0.5.0 and earlier send them regardless.
  */
-public record BackfillRequest(long indexId, HashRange range, long sinceSeqNo, long minimumMark, int maxBytes, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitsTombstones)
+public record BackfillRequest(
+        long indexId,
+        HashRange range,
+        long sinceSeqNo,
+        long minimumMark,
+        int maxBytes,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean omitsTombstones)
         implements Request<BackfillChunk> {
     /** Asks for the tombstones too. */
     public BackfillRequest(long indexId, HashRange range, long sinceSeqNo, long minimumMark, int maxBytes) {

@@ -3,6 +3,7 @@ package dev.tidemark.core.settings;
 import dev.tidemark.core.config.Setting;
 import dev.tidemark.core.config.Units;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /** The settings of the Raft log. */
 public final class ConsensusSettings {
@@ -19,8 +20,11 @@ public final class ConsensusSettings {
     /** The log that is kept after it is no longer needed locally, so that a restarted node needs no checkpoint. */
     public static final Setting<Long> RETENTION_BYTES = Setting.ofBytes("raft.retention_bytes", "1gb");
 
-    /** The log that a leader keeps for a follower that is copying a checkpoint or catching up. */
-    public static final Setting<Long> MAX_RETENTION_BYTES = Setting.ofBytes("raft.max_retention_bytes", "16gb");
+    /** The log that a leader keeps for a follower that is copying a checkpoint or catching up; empty for {@code auto}. */
+    public static final Setting<OptionalLong> MAX_RETENTION_BYTES = new Setting<>(
+            "raft.max_retention_bytes",
+            "auto",
+            text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.parseBytes(text)));
 
     private ConsensusSettings() {}
 }

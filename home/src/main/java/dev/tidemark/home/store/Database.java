@@ -159,7 +159,11 @@ final class Database implements AutoCloseable {
 
     /** Returns null if the source is needed and is not the one that {@code row} rests on. */
     private @Nullable DocumentState completeState(
-            DocumentKey key, byte[] keyBytes, MetadataRow row, Predicate<DocumentState> needsSource, @Nullable GeneratedIndex generated)
+            DocumentKey key,
+            byte[] keyBytes,
+            MetadataRow row,
+            Predicate<DocumentState> needsSource,
+            @Nullable GeneratedIndex generated)
             throws RocksDBException {
         DocumentState state = row.toState(null);
         if (!row.isLive() || !needsSource.test(state)) {
@@ -299,7 +303,8 @@ final class Database implements AutoCloseable {
     }
 
     /** Scans one snapshot, which lives only for this call. Returns empty if it precedes {@code minimumSeqNo}. */
-    Optional<RangeScan> scanRange(BackfillRequest request, long minimumSeqNo, @Nullable GeneratedRows generatedRows) throws RocksDBException {
+    Optional<RangeScan> scanRange(BackfillRequest request, long minimumSeqNo, @Nullable GeneratedRows generatedRows)
+            throws RocksDBException {
         Snapshot snapshot = Objects.requireNonNull(db.getSnapshot());
         try (Slice end = new Slice(DocumentKey.encodeBound(
                         request.indexId(), request.range().end()));
@@ -311,7 +316,10 @@ final class Database implements AutoCloseable {
             }
             SourceCodec codec = dictionaries.findCodec(request.indexId(), readOptions);
             try (RangeScanner scanner = new RangeScanner(
-                    db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions), codec, GeneratedIndex.findIndex(generatedRows, state.get().catalog(), request.indexId()))) {
+                    db.newIterator(metadata, readOptions),
+                    db.newIterator(sources, readOptions),
+                    codec,
+                    GeneratedIndex.findIndex(generatedRows, state.get().catalog(), request.indexId()))) {
                 return Optional.of(scanner.scanRange(request, state.get()));
             }
         } finally {

@@ -140,7 +140,10 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     @Override
     public DocumentState readDocument(DocumentKey key, Predicate<DocumentState> needsSource) {
-        return runTimedOperation(readStartNanosByThread, database -> database.readDocument(key, needsSource, GeneratedIndex.findIndex(generatedRows, state.catalog(), key.indexId())));
+        return runTimedOperation(
+                readStartNanosByThread,
+                database -> database.readDocument(
+                        key, needsSource, GeneratedIndex.findIndex(generatedRows, state.catalog(), key.indexId())));
     }
 
     /** Returns the retained receipts, or empty if the store has none or is unusable. Counts as a call that changes the state. */

@@ -1,12 +1,12 @@
 package dev.tidemark.home.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 

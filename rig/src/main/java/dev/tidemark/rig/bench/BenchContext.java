@@ -31,6 +31,16 @@ record BenchContext(
         return openRegion(targets.home());
     }
 
+    /** Returns a client with connections of its own, for the measured requests of {@code requestKind}. */
+    LoadClient openLoadClient(String region, Recorder recorder, String requestKind) {
+        return new LoadClient(
+                client.openTarget(targets.getGateways(region), options.clientOptions.createPolicy()),
+                options.clientOptions,
+                recorder,
+                requestKind,
+                requestKind.equals("search"));
+    }
+
     StateComparison createComparison(String region, Checks checks) {
         return new StateComparison(region, openRegion(region), getIndex(), listings, checks, options.settleTimeout);
     }

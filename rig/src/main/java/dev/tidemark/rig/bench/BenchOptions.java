@@ -40,6 +40,9 @@ public final class BenchOptions {
     @Mixin
     CredentialOptions credentialOptions = new CredentialOptions();
 
+    @Mixin
+    ClientOptions clientOptions = new ClientOptions();
+
     @Option(names = "--opensearch", description = "The target is plain OpenSearch: sampled lag, no watermark checks.")
     boolean openSearch;
 
@@ -149,8 +152,9 @@ public final class BenchOptions {
     @Option(
             names = "--search-phases",
             split = ",",
-            paramLabel = "MIX:TIME",
-            description = "Consecutive phases, each of none, mix, unique, CLASS/mix or CLASS/unique.")
+            paramLabel = "MIX[@RATIO]:TIME",
+            description =
+                    "Consecutive phases, each of none, mix, unique, CLASS/mix or CLASS/unique, at RATIO of its rate.")
     List<String> searchPhases = new ArrayList<>();
 
     @Option(
@@ -176,7 +180,9 @@ public final class BenchOptions {
             description = "Longest wait for the cluster before and after the run. Default: 2m.")
     Duration settleTimeout = Duration.ofMinutes(2);
 
-    @Option(names = "--allow-failures", description = "Failed requests are no violation. --kill implies it.")
+    @Option(
+            names = "--allow-failures",
+            description = "Failed requests are no violation. --kill, --send-timeout and --reconnect imply it.")
     boolean allowFailures;
 
     @Option(
@@ -313,6 +319,7 @@ public final class BenchOptions {
         checkOption(batchAt == null || batchAt.compareTo(duration) < 0, "--batch-at must be less than --duration");
         checkOption(!openSearch || !generatedStore, "--opensearch excludes --generated-store");
         checkOption(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
+        clientOptions.validateOptions();
         SearchPhase.parsePhases(this);
     }
 
@@ -325,6 +332,10 @@ public final class BenchOptions {
         if (!condition) {
             throw new IllegalArgumentException(message);
         }
+    }
+
+    boolean allowsFailures() {
+        return allowFailures || !kills.isEmpty() || clientOptions.expectsFailures();
     }
 
     boolean hasViews() {

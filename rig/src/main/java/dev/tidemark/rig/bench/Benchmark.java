@@ -103,8 +103,7 @@ public final class Benchmark {
             runEvents.add(new BatchJob(context)::runWriters);
         }
         RunClock clock = RunClock.agreeOnStart(context.group(), options);
-        Recorder recorder =
-                new Recorder(clock, new Measurements(), checks, options.allowFailures || !options.kills.isEmpty());
+        Recorder recorder = new Recorder(clock, new Measurements(), checks, options.allowsFailures());
         context.log()
                 .accept("warming up for " + options.warmUp.toSeconds() + " s, then measuring for "
                         + options.duration.toSeconds() + " s");
@@ -141,7 +140,11 @@ public final class Benchmark {
         report.addChecks(allChecks);
         if (options.csvFile != null) {
             TimeSeriesFile.writeFile(
-                    options.csvFile, allMeasurements, clock, context.targets().getRegions());
+                    options.csvFile,
+                    allMeasurements,
+                    clock,
+                    context.targets().getRegions(),
+                    options.clientOptions.clientTimeout);
         }
         return report;
     }
@@ -210,7 +213,8 @@ public final class Benchmark {
 
     private PartitionState loadListings(Partition partition) throws IOException {
         if (!options.generatedStore) {
-            ListingLoader.loadListings(createEncoder(partition), context.openHome(), options.settleTimeout, context.log());
+            ListingLoader.loadListings(
+                    createEncoder(partition), context.openHome(), options.settleTimeout, context.log());
         }
         PartitionState state = PartitionState.createLoaded(options.seed, options.listingCount, partition);
         saveState(state);
@@ -247,9 +251,8 @@ public final class Benchmark {
         List<PartitionState> states = context.group().exchangeValues(ownStates, PartitionState[].class).stream()
                 .flatMap(Arrays::stream)
                 .toList();
-        long liveCount = states.stream()
-                .mapToLong(PartitionState::countLiveListings)
-                .sum();
+        long liveCount =
+                states.stream().mapToLong(PartitionState::countLiveListings).sum();
         List<String> regions = context.assignment().probedRegions();
         context.log().accept("comparing %,d listings in %s".formatted(liveCount, regions));
         ParallelTasks.runAll(regions.size(), regions.size(), index -> {

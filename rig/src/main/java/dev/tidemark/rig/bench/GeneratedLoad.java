@@ -31,7 +31,9 @@ final class GeneratedLoad {
             long interval = elapsedNanos / PROGRESS_INTERVAL.toNanos();
             if (loggedInterval.getAndSet(interval) < interval) {
                 long count = RebuildPoller.countDocumentsDone(status);
-                context.log().accept("backfilled %,d listings in all regions, %,.0f/s".formatted(count, count * 1e9 / elapsedNanos));
+                context.log()
+                        .accept("backfilled %,d listings in all regions, %,.0f/s"
+                                .formatted(count, count * 1e9 / elapsedNanos));
             }
         });
         if (!RebuildPoller.isActive(lastStatus)) {
@@ -49,8 +51,10 @@ final class GeneratedLoad {
                         Map.of("doc", context.listings().createListing(id, 0))),
                 context.options().settleTimeout);
         BenchOptions.checkOption(
-                response.status() != 404 && response.requireJson().path("result").asString("").equals("noop"),
+                response.status() != 404
+                        && response.requireJson().path("result").asString("").equals("noop"),
                 "--generated-store needs a cluster that was created with log.first_seq_no=1000000001 and store.generated_rows="
-                        + GeneratedListings.formatSpecification(context.getIndex().name(), context.listings()));
+                        + GeneratedListings.formatSpecification(
+                                context.getIndex().name(), context.listings()));
     }
 }

@@ -1,14 +1,14 @@
 package dev.tidemark.rig.bench;
 
-import org.apache.lucene.internal.hppc.IntIntHashMap;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import dev.tidemark.tools.client.WriteResult;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 
 /**
  * The increments of a run: their count per listing, and the {@code seq_no} of the latest ones in a ring buffer. From these follows a listing's

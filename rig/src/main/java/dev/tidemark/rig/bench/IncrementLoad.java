@@ -4,7 +4,6 @@ import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.rig.workload.IncrementGenerator;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.Partition;
-import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.client.WriteResult;
 import java.io.IOException;
 import java.util.List;
@@ -20,7 +19,7 @@ record IncrementLoad(
         PendingRequests pendingRequests) {
 
     /** Blocks until the end of the run, and until every increment has an outcome. */
-    synchronized void runIncrements(RestTarget home, Recorder recorder) throws IOException, InterruptedException {
+    synchronized void runIncrements(LoadClient home, Recorder recorder) throws IOException, InterruptedException {
         RunClock clock = recorder.clock();
         OpenLoop.createPoisson(
                         clock.startNanos(),
@@ -39,33 +38,34 @@ record IncrementLoad(
         pendingRequests.awaitAll();
     }
 
-    private void sendBulk(IncrementGenerator.Bulk bulk, long scheduledNanos, RestTarget home, Recorder recorder) {
+    private void sendBulk(IncrementGenerator.Bulk bulk, long scheduledNanos, LoadClient home, Recorder recorder) {
         int[] slots = bulk.slots();
         int bulkIndex = history.getIncrements().addBulk();
-        pendingRequests.trackRequest(home.send(bulk.request()).handle((response, failure) -> {
-            List<WriteResult> results = failure == null
-                    ? WriteResult.parseResponse(response, true, slots.length)
-                    : WriteResult.createFailures(failure, slots.length);
-            history.getIncrements().completeBulk(bulkIndex, slots, results);
-            int savedCount = 0;
-            for (int index = 0; index < slots.length; index++) {
-                if (results.get(index).isSaved()) {
-                    savedCount++;
-                } else {
-                    checkUnsavedIncrement(slots[index], results.get(index), scheduledNanos, recorder);
-                }
-            }
-            if (savedCount > 0) {
-                recorder.recordDelay("increment", scheduledNanos, response);
-                recorder.recordLatency(Series.INCREMENT, scheduledNanos, response, savedCount);
-            }
-            return true;
-        }));
+        pendingRequests.trackRequest(home.sendRequest(bulk.request(), scheduledNanos)
+                .handle((response, failure) -> {
+                    List<WriteResult> results = failure == null
+                            ? WriteResult.parseResponse(response, true, slots.length)
+                            : WriteResult.createFailures(failure, slots.length);
+                    history.getIncrements().completeBulk(bulkIndex, slots, results);
+                    int savedCount = 0;
+                    for (int index = 0; index < slots.length; index++) {
+                        if (results.get(index).isSaved()) {
+                            savedCount++;
+                        } else {
+                            checkUnsavedIncrement(slots[index], results.get(index), scheduledNanos, recorder);
+                        }
+                    }
+                    if (savedCount > 0) {
+                        recorder.recordDelay("increment", scheduledNanos, response);
+                        recorder.recordLatency(Series.INCREMENT, scheduledNanos, response, savedCount);
+                    }
+                    return true;
+                }));
     }
 
     private void checkUnsavedIncrement(int slot, WriteResult result, long scheduledNanos, Recorder recorder) {
         if (result.status() != 404 && result.status() != 409 && result.status() != 200) {
-            recorder.recordFailure("increment", scheduledNanos, result.status(), result.error());
+            recorder.recordFailure("increment", scheduledNanos, result.status(), result::error);
             return;
         }
         long scheduledTime = recorder.clock().toRunTime(scheduledNanos);

@@ -69,6 +69,7 @@ final class LagAnalysis {
         FirstSeenTimes watermarkTimes = log.getWatermarkTimes();
         String lagSeries = Series.LAG + log.region();
         String deleteLagSeries = Series.DELETE_LAG + log.region();
+        String acknowledgedLagSeries = Series.ACKNOWLEDGED_LAG + log.region();
         String outageLagSeries = Series.OUTAGE_LAG + log.region();
         long measuredStartTime = recorder.clock().toRunTime(Duration.ZERO);
         for (int index = 0; index < history.getWriteCount(); index++) {
@@ -86,6 +87,11 @@ final class LagAnalysis {
             long lagNanos = seenTime - scheduledTime;
             boolean exempt = scheduledTime >= exemptFromTime && scheduledTime < exemptToTime;
             recorder.measurements().recordNanos(exempt ? outageLagSeries : lagSeries, scheduledTime, lagNanos, 1);
+            if (!exempt) {
+                recorder.measurements()
+                        .recordNanos(
+                                acknowledgedLagSeries, scheduledTime, seenTime - history.getAcknowledgedTime(index), 1);
+            }
             if (!exempt && history.getKind(index) == Write.Kind.DELETE) {
                 recorder.measurements().recordNanos(deleteLagSeries, scheduledTime, lagNanos, 1);
             }

@@ -71,8 +71,12 @@ final class Measurements {
     }
 
     Histogram sumPrefix(String prefix, List<Window> windows) {
+        return sumSeries(name -> name.startsWith(prefix), windows);
+    }
+
+    Histogram sumSeries(Predicate<String> nameFilter, List<Window> windows) {
         Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
-        windows.forEach(window -> sum.add(sumPrefix(prefix, window)));
+        windows.forEach(window -> sum.add(sumSeries(nameFilter, window)));
         return sum;
     }
 

@@ -1,14 +1,12 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.workload.SlotRanking;
 import dev.tidemark.rig.workload.Partition;
+import dev.tidemark.rig.workload.SlotRanking;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every listing of one partition before or after a run. Only one that a run has written takes memory, 20 bytes in the arrays.
@@ -62,7 +60,15 @@ record PartitionState(
                 .toArray();
         int count = newSlots.length;
         PartitionState copy = new PartitionState(
-                seed, loadedCount, partition, newNextRevision, newSlots, new int[count], new int[count], new int[count], new int[count]);
+                seed,
+                loadedCount,
+                partition,
+                newNextRevision,
+                newSlots,
+                new int[count],
+                new int[count],
+                new int[count],
+                new int[count]);
         for (int slot : newSlots) {
             copy.setListing(slot, getListing(slot));
         }
@@ -83,7 +89,9 @@ record PartitionState(
 
     /** Each slot beyond the loaded ones has had a create, and so is among {@code slots}. */
     private IntStream streamAbsentSlots() {
-        return IntStream.range(0, slots.length).filter(index -> versions[index] == 0).map(index -> slots[index]);
+        return IntStream.range(0, slots.length)
+                .filter(index -> versions[index] == 0)
+                .map(index -> slots[index]);
     }
 
     ListingState getListing(int slot) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** The searches that this process sends to one region. Each method blocks until the end of the run. */
 record ReadLoad(
@@ -29,7 +30,12 @@ record ReadLoad(
     private record Search(SearchQuery query, RestRequest request, boolean checked) {}
 
     /** Sends the measured searches. */
-    void runSearches(double searchesPerSecond, List<SearchPhase> phases, double checkRatio, SplittableRandom random)
+    void runSearches(
+            LoadClient client,
+            double searchesPerSecond,
+            List<SearchPhase> phases,
+            double checkRatio,
+            SplittableRandom random)
             throws IOException, InterruptedException {
         RunClock clock = recorder.clock();
         PendingRequests pendingRequests = new PendingRequests();
@@ -43,17 +49,27 @@ record ReadLoad(
                                     ? Optional.of(createSearch(mix, checkRatio, random))
                                     : Optional.empty();
                         },
-                        (search, scheduledNanos) -> pendingRequests.trackRequest(monitor.sendRead(
-                                target, search.request(), "search", scheduledNanos, read -> {
-                                    SearchQuery query = search.query();
-                                    String name = Series.SEARCH + read.region() + "/"
-                                            + query.kind().getLabel() + (query.repeated() ? "/repeated" : "/unique");
-                                    recorder.recordLatency(name, scheduledNanos, read.response(), 1);
-                                    if (search.checked()) {
-                                        checker.checkSearch(read, query);
-                                    }
-                                })));
+                        (search, scheduledNanos) ->
+                                pendingRequests.trackRequest(sendSearch(client, search, scheduledNanos)));
         pendingRequests.awaitAll();
+    }
+
+    private CompletableFuture<?> sendSearch(LoadClient client, Search search, long scheduledNanos) {
+        SearchQuery query = search.query();
+        return monitor.sendRead(
+                        () -> client.sendRequest(search.request(), scheduledNanos), "search", scheduledNanos, read -> {
+                            String name = Series.SEARCH + read.region() + "/"
+                                    + query.kind().getLabel() + (query.repeated() ? "/repeated" : "/unique");
+                            recorder.recordLatency(name, scheduledNanos, read.response(), 1);
+                            if (search.checked()) {
+                                checker.checkSearch(read, query);
+                            }
+                        })
+                .thenAccept(succeeded -> {
+                    if (!succeeded) {
+                        recorder.addCount(Series.FAILED_SEARCH + query.kind().getLabel(), scheduledNanos, 1);
+                    }
+                });
     }
 
     /** Sends a few unmeasured searches. A writer thereby checks hits in a region that only other processes search. */

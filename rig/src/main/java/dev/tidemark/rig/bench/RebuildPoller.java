@@ -35,7 +35,8 @@ record RebuildPoller(RestTarget home, ListingIndex index, Duration timeout) {
                 lastDoneCount = countDocumentsDone(status);
                 progressNanos += Math.max(0, System.nanoTime() - progressNanos);
             }
-            if (List.of("active", "failed", "aborted").contains(status.path("state").asString(""))
+            if (List.of("active", "failed", "aborted")
+                            .contains(status.path("state").asString(""))
                     || System.nanoTime() - progressNanos > timeout.toNanos()) {
                 return status;
             }

@@ -4,6 +4,7 @@ import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.WriteResult;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** Where a run's results go. Times are {@link System#nanoTime} values. Thread-safe. */
 record Recorder(RunClock clock, Measurements measurements, Checks checks, boolean allowFailures) {
@@ -18,8 +19,12 @@ record Recorder(RunClock clock, Measurements measurements, Checks checks, boolea
                 Series.DELAY + requestKind, clock.toRunTime(scheduledNanos), response.sentNanos() - scheduledNanos, 1);
     }
 
+    void addCount(String name, long scheduledNanos, long count) {
+        measurements.addCount(name, clock.toRunTime(scheduledNanos), count);
+    }
+
     /** A failure during the warm-up is counted, but is no violation. */
-    void recordFailure(String requestKind, long scheduledNanos, int status, String description) {
+    void recordFailure(String requestKind, long scheduledNanos, int status, Supplier<String> description) {
         String label = switch (status) {
             case WriteResult.NOT_SENT -> "not_sent";
             case WriteResult.NO_RESPONSE -> "no_response";
@@ -29,7 +34,8 @@ record Recorder(RunClock clock, Measurements measurements, Checks checks, boolea
         measurements.addCount(Series.FAILURE + requestKind + "/" + label, runTime, 1);
         if (!allowFailures && runTime >= clock.toRunTime(Duration.ZERO)) {
             checks.reportViolation(
-                    Check.FAILED_REQUEST, formatTime(runTime) + " " + requestKind + " " + label + ": " + description);
+                    Check.FAILED_REQUEST,
+                    formatTime(runTime) + " " + requestKind + " " + label + ": " + description.get());
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tidemark.tools.client.WriteResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends reads to one region, and checks the replication headers of every response across its gateways. Thread-safe. */
@@ -36,18 +37,27 @@ final class RegionMonitor {
     /** Passes a successful read to {@code consumer} on an I/O thread, and records any other as a failure. */
     CompletableFuture<?> sendRead(
             RestTarget target, RestRequest request, String requestKind, long scheduledNanos, Consumer<Read> consumer) {
+        return sendRead(() -> target.send(request), requestKind, scheduledNanos, consumer);
+    }
+
+    /** As the other {@code sendRead}, for a request that {@code sender} sends. Completes with whether the read has succeeded. */
+    CompletableFuture<Boolean> sendRead(
+            Supplier<CompletableFuture<RestResponse>> sender,
+            String requestKind,
+            long scheduledNanos,
+            Consumer<Read> consumer) {
         // Read before sending: both maxima come from responses that finished before this request started.
         long minWatermark = maxWatermark.get();
         long minGeneration = maxGeneration.get();
-        return target.send(request).handle((response, failure) -> {
+        return sender.get().handle((response, failure) -> {
             if (failure != null) {
                 recorder.recordFailure(
                         requestKind,
                         scheduledNanos,
                         WriteResult.getFailureStatus(failure),
-                        String.valueOf(failure.getMessage()));
+                        () -> String.valueOf(failure.getMessage()));
             } else if (!response.isSuccessful()) {
-                recorder.recordFailure(requestKind, scheduledNanos, response.status(), response.describe());
+                recorder.recordFailure(requestKind, scheduledNanos, response.status(), response::describe);
             } else {
                 recorder.recordDelay(requestKind, scheduledNanos, response);
                 consumer.accept(
@@ -55,7 +65,7 @@ final class RegionMonitor {
                                 ? new Read(region, response, UNKNOWN, UNKNOWN)
                                 : checkHeaders(response, minWatermark, minGeneration));
             }
-            return true;
+            return failure == null && response.isSuccessful();
         });
     }
 

@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Builds the table and the JSON line. Results of different versions are compared, so JSON keys must not change. */
 final class Report {
-    private static final String ROW_FORMAT = "%-34s %12s %10s %9s %9s %9s %9s %9s";
+    static final String ROW_FORMAT = "%-34s %12s %10s %9s %9s %9s %9s %9s";
 
     private static final String VIOLATION_PREFIX = "VIOLATION";
 
@@ -44,7 +44,9 @@ final class Report {
                 .put("seed", options.seed)
                 .put("traffic_seed", context.assignment().trafficSeed())
                 .put("processes", options.processCount)
-                .put("opensearch", options.openSearch);
+                .put("opensearch", options.openSearch)
+                .put("generated_store", options.generatedStore)
+                .put("reconnect", options.clientOptions.reconnects);
         if (!options.skipLoad) {
             json.putObject("load")
                     .put("seconds", roundValue(loadSeconds))
@@ -57,6 +59,7 @@ final class Report {
         Histogram writes = measurements.sumSeries(Series.WRITE, measured);
         Histogram searches = measurements.sumPrefix(Series.SEARCH, measured);
         addLagRows("/lag", "lag ", Series.LAG, measurements, measured);
+        addLagRows("/acknowledged_lag", "acknowledged lag ", Series.ACKNOWLEDGED_LAG, measurements, measured);
         addLagRows("/delete_lag", "delete lag ", Series.DELETE_LAG, measurements, measured);
         for (String region : targets.getRegions()) {
             for (String stage : LagStages.NAMES) {
@@ -113,7 +116,10 @@ final class Report {
                     measurements.sumSeries(Series.DELAY + kind, measured),
                     measured);
         }
-        addPhases(measurements);
+        GoodputReport goodput = new GoodputReport(measurements, options.clientOptions.clientTimeout);
+        addPhases(measurements, goodput);
+        goodput.addWindows(json.putObject("goodput"), "goodput", List.of(measured));
+        notes.addAll(0, goodput.getLines());
         addFailures(measurements);
         long writeCount = writes.getTotalCount() + increments.getTotalCount();
         addCpu(measurements, writeCount, searches.getTotalCount());
@@ -140,7 +146,7 @@ final class Report {
     }
 
     /** Phases of the same mix are reported together. */
-    private void addPhases(Measurements measurements) {
+    private void addPhases(Measurements measurements, GoodputReport goodput) {
         List<SearchPhase> phases = SearchPhase.parsePhases(options);
         for (SearchMix mix : phases.stream().map(SearchPhase::mix).distinct().toList()) {
             List<SearchPhase> ownPhases =
@@ -153,6 +159,12 @@ final class Report {
             Histogram searches = measurements.sumPrefix(Series.SEARCH, windows);
             addRow(pointer + "/searches", "phase " + mix.name(), searches, total);
             addRow(pointer + "/lag", "  lag", measurements.sumPrefix(Series.LAG, windows), total);
+            addRow(
+                    pointer + "/acknowledged_lag",
+                    "  acknowledged lag",
+                    measurements.sumPrefix(Series.ACKNOWLEDGED_LAG, windows),
+                    total);
+            goodput.addWindows(json.withObject(pointer + "/goodput"), mix.name(), windows);
             if (searches.getTotalCount() > 0) {
                 for (String roles : measurements.getSuffixes(Series.CPU)) {
                     double micros = ownPhases.stream()

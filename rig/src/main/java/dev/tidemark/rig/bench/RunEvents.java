@@ -110,18 +110,23 @@ final class RunEvents {
         RebuildPoller poller = new RebuildPoller(home, new ListingIndex(options.indexName), options.settleTimeout);
         int generation = poller.startRebuild(body);
         log.accept("rebuilding as generation " + generation);
-        JsonNode lastStatus = poller.awaitEnd(clock.startNanos() + clock.getTotalDuration().toNanos(), status -> {
-            for (Map.Entry<String, JsonNode> region : status.path("regions").properties()) {
-                double seconds = (clock.getRunTime() - startTime) / 1e9;
-                if (RebuildPoller.isActive(region.getValue())
-                        && rebuildSecondsByRegion.putIfAbsent(region.getKey(), seconds) == null) {
-                    log.accept("%s switched to generation %d after %.1f s"
-                            .formatted(region.getKey(), generation, seconds));
-                }
-            }
-        });
+        JsonNode lastStatus =
+                poller.awaitEnd(clock.startNanos() + clock.getTotalDuration().toNanos(), status -> {
+                    for (Map.Entry<String, JsonNode> region :
+                            status.path("regions").properties()) {
+                        double seconds = (clock.getRunTime() - startTime) / 1e9;
+                        if (RebuildPoller.isActive(region.getValue())
+                                && rebuildSecondsByRegion.putIfAbsent(region.getKey(), seconds) == null) {
+                            log.accept("%s switched to generation %d after %.1f s"
+                                    .formatted(region.getKey(), generation, seconds));
+                        }
+                    }
+                });
         recorder.checks()
-                .recordCheck(Check.EVENT, RebuildPoller.isActive(lastStatus), () -> "the rebuild did not finish: " + lastStatus);
+                .recordCheck(
+                        Check.EVENT,
+                        RebuildPoller.isActive(lastStatus),
+                        () -> "the rebuild did not finish: " + lastStatus);
     }
 
     private void runOutage(String region, Duration offset, RunClock clock) throws IOException, InterruptedException {

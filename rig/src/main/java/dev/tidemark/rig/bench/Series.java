@@ -17,6 +17,9 @@ final class Series {
     /** Followed by the region. */
     static final String LAG = "lag/";
 
+    /** {@link #LAG} from the acknowledgement instead of the scheduled time, followed by the region. */
+    static final String ACKNOWLEDGED_LAG = "acknowledged-lag/";
+
     /** The part of {@link #LAG} that deletes have, followed by the region. */
     static final String DELETE_LAG = "delete-lag/";
 
@@ -39,6 +42,12 @@ final class Series {
 
     /** Followed by {@code kind of request/status}. */
     static final String FAILURE = "failure/";
+
+    /** The failures of the measured searches once more, followed by the class. */
+    static final String FAILED_SEARCH = "failed-search/";
+
+    /** Repeated attempts, followed by the kind of request. */
+    static final String RETRY = "retry/";
 
     /** Microseconds of CPU time, followed by the roles of the processes. */
     static final String CPU = "cpu/";

@@ -4,6 +4,7 @@ import dev.tidemark.rig.bench.Measurements.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,13 +16,26 @@ import org.HdrHistogram.Histogram;
 final class TimeSeriesFile {
     private TimeSeriesFile() {}
 
-    static void writeFile(Path file, Measurements measurements, RunClock clock, List<String> regions)
+    static void writeFile(
+            Path file, Measurements measurements, RunClock clock, List<String> regions, Duration clientTimeout)
             throws IOException {
         List<String> lines = new ArrayList<>();
         for (int second = 0; second < clock.getTotalDuration().toSeconds(); second++) {
             Map<String, Object> row = new LinkedHashMap<>();
             row.put("second", second - clock.warmUp().toSeconds());
-            addColumns(row, measurements, new Window(second, second + 1), regions);
+            Window window = new Window(second, second + 1);
+            addColumns(row, measurements, window, regions);
+            row.put(
+                    "writes_in_time",
+                    Goodput.measureWrites(measurements, Series.WRITE, List.of(window), clientTimeout)
+                            .inTime()
+                            .getTotalCount());
+            row.put(
+                    "searches_in_time",
+                    Goodput.measureSearches(measurements, "", List.of(window), clientTimeout)
+                            .inTime()
+                            .getTotalCount());
+            addPercentiles(row, "acknowledged_lag", measurements.sumPrefix(Series.ACKNOWLEDGED_LAG, window));
             if (lines.isEmpty()) {
                 lines.add(String.join(",", row.keySet()));
             }

@@ -86,12 +86,17 @@ final class TrafficRun {
         SplittableRandom sampleRandom = searchRandom.split();
         Double searchRate = assignment.searchRates().get(region);
         if (searchRate != null) {
+            LoadClient client = context.openLoadClient(region, recorder, "search");
             // Independent Poisson processes add up to one.
             int threadCount = (int) Math.ceil(searchRate / MAX_SEARCH_RATE_PER_THREAD);
             for (int thread = 1; thread <= threadCount; thread++) {
                 SplittableRandom random = thread == threadCount ? searchRandom : searchRandom.split();
                 tasks.add(_ -> reads.runSearches(
-                        searchRate / threadCount, SearchPhase.parsePhases(options), options.checkRatio, random));
+                        client,
+                        searchRate / threadCount,
+                        SearchPhase.parsePhases(options),
+                        options.checkRatio,
+                        random));
             }
         }
         if (options.skipProbes) {
@@ -128,9 +133,10 @@ final class TrafficRun {
     private void addProcessTasks(List<Event> events) {
         WriteLoad writes = writeLoad;
         if (writes != null) {
-            tasks.add(_ -> writes.run(context.openHome(), recorder));
+            tasks.add(_ -> writes.run(context.openLoadClient(context.targets().home(), recorder, "write"), recorder));
             writes.findIncrements()
-                    .ifPresent(increments -> tasks.add(_ -> increments.runIncrements(context.openHome(), recorder)));
+                    .ifPresent(increments -> tasks.add(_ -> increments.runIncrements(
+                            context.openLoadClient(context.targets().home(), recorder, "increment"), recorder)));
         }
         tasks.add(_ -> new ResourceSampler(recorder).runCpuSampling(options));
         if (options.processIndex == 0 && !options.openSearch && !options.skipProbes) {

@@ -1,12 +1,10 @@
 package dev.tidemark.rig.bench;
 
-import org.apache.lucene.internal.hppc.BitMixer;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import dev.tidemark.rig.workload.Write;
 import dev.tidemark.tools.client.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,7 +15,9 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.BitMixer;
 
 /**
  * Every write of a run with its outcome, in 42 bytes each, linked per listing from newest to oldest. From it follows
@@ -247,7 +247,8 @@ final class WriteHistory {
     /** Returns the state that the saved writes give. Call it after the adding thread has ended. */
     PartitionState createFinalState() {
         PartitionState state = initialState.copyWithSlots(
-                IntStream.concat(Arrays.stream(slots, 0, getWriteCount()), increments.streamSlots()), toRevision(getWriteCount()));
+                IntStream.concat(Arrays.stream(slots, 0, getWriteCount()), increments.streamSlots()),
+                toRevision(getWriteCount()));
         for (int slot : state.slots()) {
             state.setListing(slot, getFinalExpectation(slot).saved());
         }
@@ -332,7 +333,9 @@ final class WriteHistory {
     /** Returns the bucket of {@code slot} in {@link #newestIndexes}, or else the empty one that it would take. */
     private int findBucket(int slot) {
         int bucket = Math.floorMod(BitMixer.mix(slot), newestIndexes.length());
-        for (int entry = newestIndexes.get(bucket); entry != 0 && slots[entry - 1] != slot; entry = newestIndexes.get(bucket)) {
+        for (int entry = newestIndexes.get(bucket);
+                entry != 0 && slots[entry - 1] != slot;
+                entry = newestIndexes.get(bucket)) {
             bucket = (bucket + 1) % newestIndexes.length();
         }
         return bucket;

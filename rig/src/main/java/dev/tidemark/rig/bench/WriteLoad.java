@@ -9,7 +9,6 @@ import dev.tidemark.rig.workload.WriteBatch;
 import dev.tidemark.rig.workload.WriteEncoder;
 import dev.tidemark.rig.workload.WriteGenerator;
 import dev.tidemark.tools.client.RestResponse;
-import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.client.WriteResult;
 import java.io.IOException;
 import java.util.List;
@@ -31,12 +30,7 @@ final class WriteLoad {
         partition = state.partition();
         writesPerSecond = (double) options.writeRate / partition.count();
         arrivalRandom = random.split();
-        generator = new WriteGenerator(
-                encoder,
-                state.createRanking(),
-                state.nextRevision(),
-                writesPerSecond,
-                random);
+        generator = new WriteGenerator(encoder, state.createRanking(), state.nextRevision(), writesPerSecond, random);
         history = new WriteHistory(
                 state, writesPerSecond, options.warmUp.plus(options.duration), !options.openSearch, options.hasViews());
         increments = options.getIncrementRate() == 0
@@ -67,7 +61,7 @@ final class WriteLoad {
     }
 
     /** Blocks until the end of the run, and until every write has an outcome. */
-    synchronized void run(RestTarget home, Recorder recorder) throws IOException, InterruptedException {
+    synchronized void run(LoadClient home, Recorder recorder) throws IOException, InterruptedException {
         RunClock clock = recorder.clock();
         OpenLoop.createPoisson(
                         clock.startNanos(),
@@ -91,25 +85,26 @@ final class WriteLoad {
         }
     }
 
-    private void sendBatch(WriteBatch batch, long scheduledNanos, RestTarget home, Recorder recorder) {
+    private void sendBatch(WriteBatch batch, long scheduledNanos, LoadClient home, Recorder recorder) {
         List<Write> writes = batch.writes();
         writes.forEach(write -> history.addWrite(write, recorder.clock().toRunTime(scheduledNanos)));
         if (increments != null) {
             increments.generator().addCreatedListings(batch);
         }
-        pendingRequests.trackRequest(home.send(batch.request()).handle((response, failure) -> {
-            if (failure != null) {
-                completeWrites(
-                        writes,
-                        WriteResult.createFailures(failure, writes.size()),
-                        scheduledNanos,
-                        System.nanoTime(),
-                        recorder);
-            } else {
-                handleResponse(batch, response, scheduledNanos, recorder);
-            }
-            return true;
-        }));
+        pendingRequests.trackRequest(home.sendRequest(batch.request(), scheduledNanos)
+                .handle((response, failure) -> {
+                    if (failure != null) {
+                        completeWrites(
+                                writes,
+                                WriteResult.createFailures(failure, writes.size()),
+                                scheduledNanos,
+                                System.nanoTime(),
+                                recorder);
+                    } else {
+                        handleResponse(batch, response, scheduledNanos, recorder);
+                    }
+                    return true;
+                }));
     }
 
     private void handleResponse(WriteBatch batch, RestResponse response, long scheduledNanos, Recorder recorder) {
@@ -135,7 +130,7 @@ final class WriteLoad {
             }
             boolean rejected = result.status() == 404 || result.status() == 409 || result.status() == 410;
             if (!rejected && result.status() != 200) {
-                recorder.recordFailure("write", scheduledNanos, result.status(), result.error());
+                recorder.recordFailure("write", scheduledNanos, result.status(), result::error);
                 continue;
             }
             recorder.measurements().addCount(Series.UNCHANGED_WRITE, scheduledTime, 1);

@@ -1,8 +1,8 @@
 package dev.tidemark.rig.command;
 
-import dev.tidemark.rig.workload.SlotRanking;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.SearchGenerator;
+import dev.tidemark.rig.workload.SlotRanking;
 import dev.tidemark.rig.workload.WriteEncoder;
 import dev.tidemark.rig.workload.WriteGenerator;
 import dev.tidemark.tools.client.RestRequest;
@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /** The standard workload with no history and no checks, so that it can run indefinitely in constant memory. */
 final class DemoTraffic implements AutoCloseable {
@@ -35,8 +34,8 @@ final class DemoTraffic implements AutoCloseable {
     private void runWrites(WriteEncoder encoder, RestTarget home, int rate) {
         int listingCount = Math.toIntExact(encoder.listings().getLoadedCount());
         SplittableRandom random = new SplittableRandom(1);
-        WriteGenerator generator = new WriteGenerator(
-                encoder, new SlotRanking(listingCount, new int[0]), 1, rate, random.split());
+        WriteGenerator generator =
+                new WriteGenerator(encoder, new SlotRanking(listingCount, new int[0]), 1, rate, random.split());
         OpenLoop.createPoisson(System.nanoTime(), generator.getRequestsPerSecond(), RAMP, random)
                 .run(
                         UNLIMITED,

@@ -3,7 +3,6 @@ package dev.tidemark.rig.workload;
 import dev.tidemark.tools.client.RestRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** Bulks of scripts that add 1 to {@code views}. They choose listings by the popularity ranks of a {@link WriteGenerator}. */
 public final class IncrementGenerator {

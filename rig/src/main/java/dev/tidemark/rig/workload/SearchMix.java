@@ -1,5 +1,6 @@
 package dev.tidemark.rig.workload;
 
+import dev.tidemark.core.config.Units;
 import dev.tidemark.rig.workload.SearchQuery.Kind;
 import dev.tidemark.rig.workload.SearchQuery.Workload;
 import java.util.ArrayList;
@@ -44,7 +45,17 @@ public record SearchMix(
         return prefix + (uniqueOnly ? "unique" : "mix");
     }
 
+    /** Parses the name of a mix, optionally followed by {@code @} and a ratio that multiplies its rate. */
     public static SearchMix parseName(String name) {
+        String[] parts = name.split("@", 2);
+        SearchMix mix = findMix(parts[0]);
+        return parts.length == 1
+                ? mix
+                : new SearchMix(
+                        name, mix.workload, mix.kind, mix.uniqueOnly, mix.rateRatio * Units.parseRatio(parts[1]));
+    }
+
+    private static SearchMix findMix(String name) {
         List<SearchMix> mixes = new ArrayList<>(List.of(NONE));
         for (Workload workload : Workload.values()) {
             mixes.addAll(List.of(createForWorkload(workload, false), createForWorkload(workload, true)));

@@ -41,8 +41,8 @@ public final class WriteGenerator {
             double writesPerSecond,
             SplittableRandom random) {
         if (ranking.getRankCount() < MIN_LIVE_LISTINGS) {
-            throw new IllegalArgumentException(
-                    "a write generator needs at least " + MIN_LIVE_LISTINGS + " listings, got " + ranking.getRankCount());
+            throw new IllegalArgumentException("a write generator needs at least " + MIN_LIVE_LISTINGS
+                    + " listings, got " + ranking.getRankCount());
         }
         this.encoder = encoder;
         this.random = random;
@@ -65,7 +65,8 @@ public final class WriteGenerator {
 
     /** Returns a generator with the same popularity ranks. */
     public IncrementGenerator createIncrementGenerator(SplittableRandom incrementRandom) {
-        return new IncrementGenerator(encoder.index(), encoder.partition(), ranking.copyInitialRanking(), rankSampler, incrementRandom);
+        return new IncrementGenerator(
+                encoder.index(), encoder.partition(), ranking.copyInitialRanking(), rankSampler, incrementRandom);
     }
 
     /** Returns the next request. A tenth of all writes are single requests. */

@@ -30,7 +30,8 @@ final class ZipfSampler {
             weights[rank] = StrictMath.pow(rank + 1, -exponent);
             sum += weights[rank];
         }
-        double tailWeight = rankCount == size ? 0 : (integrateWeight(rankCount) - integrateWeight(size)) / (1 - exponent);
+        double tailWeight =
+                rankCount == size ? 0 : (integrateWeight(rankCount) - integrateWeight(size)) / (1 - exponent);
         tailProbability = tailWeight / (tailWeight + sum);
         for (int rank = 0; rank < size; rank++) {
             weights[rank] *= size / sum;

@@ -47,6 +47,7 @@ class BenchmarkTest {
             assertThat(report.at("/lag/by_region/far/count").asLong())
                     .isPositive()
                     .isEqualTo(report.at("/writes/count").asLong());
+            assertThat(report.at("/acknowledged_lag/by_region/far/count")).isEqualTo(report.at("/writes/count"));
             assertThat(report.at("/checks/final_state/checked").asLong()).isGreaterThan(600);
             assertThat(Files.readAllLines(directory.resolve("series.csv")))
                     .hasSize(2)
@@ -124,6 +125,34 @@ class BenchmarkTest {
             JsonNode report = runBench(cluster, "--allow-failures --increment-rate 2000");
             assertThat(listFailedChecks(report)).isEmpty();
             assertThat(report.path("failures").path("increment/503").asLong()).isPositive();
+        }
+    }
+
+    @Test
+    void countsRetriesAndShowsASearchClassThatIsShed() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.REFUSED_FACETS)) {
+            JsonNode report = runBench(cluster, "--reconnect --retries 2 --client-timeout 30s --search-rate 400");
+            JsonNode searches = report.at("/goodput/searches");
+            assertThat(listFailedChecks(report)).isEmpty();
+            assertThat(searches.at("/all/in_time_ratio").asDouble()).isBetween(0.8, 0.99);
+            assertThat(searches.at("/by_class/word_by_date/in_time_ratio").asDouble())
+                    .isEqualTo(1);
+            assertThat(searches.at("/by_class/brand_facet/failed_per_s").asLong())
+                    .isEqualTo(report.path("failures").path("search/429").asLong())
+                    .isEqualTo(report.at("/goodput/retries/search").asLong() / 2);
+            assertThat(searches.path("lowest_class_ratio").asDouble()).isZero();
+        }
+    }
+
+    @Test
+    void countsNoLateAnswerAsGoodput() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.SLOW_FACETS)) {
+            JsonNode report = runBench(cluster, "--client-timeout 100ms --search-rate 200");
+            JsonNode facets = report.at("/goodput/searches/by_class/brand_facet");
+            assertThat(facets.path("in_time_per_s").asDouble()).isZero();
+            assertThat(facets.path("late_per_s").asLong())
+                    .isPositive()
+                    .isEqualTo(report.at("/searches/by_class/brand_facet/count").asLong());
         }
     }
 

@@ -15,7 +15,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,6 +36,10 @@ final class FakeCluster implements AutoCloseable {
         REVERTED_CREATES,
         /** Throttles the load, sends no replication headers, and lets a write create a deleted document again. */
         PLAIN_OPENSEARCH,
+        /** Each search with a facet gets 429. */
+        REFUSED_FACETS,
+        /** Each search with a facet takes over 100 ms. */
+        SLOW_FACETS,
         DECREASING_WATERMARK,
         DECREASING_GENERATION,
         WRONG_STALE_LABEL,
@@ -94,7 +100,14 @@ final class FakeCluster implements AutoCloseable {
             case "_create" -> response = executeWrite("create", path[3], body);
             case "_update" -> response = executeWrite("update", path[3], body);
             case "_doc" -> response = executeWrite(method.equals("DELETE") ? "delete" : "index", path[3], body);
-            case "_search" -> executeSearch(Json.MAPPER.readTree(body), response);
+            case "_search" -> {
+                executeSearch(Json.MAPPER.readTree(body), response);
+                if (response.has("aggregations") && defect == Defect.REFUSED_FACETS) {
+                    response.put("status", 429);
+                } else if (response.has("aggregations") && defect == Defect.SLOW_FACETS) {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(110));
+                }
+            }
             case "_count" ->
                 response.put("count", listLiveIds().size() + (defect == Defect.EXTRA_DOCUMENT && updated ? 1 : 0));
             case "_mget" ->

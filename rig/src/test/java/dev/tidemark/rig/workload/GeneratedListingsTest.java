@@ -1,6 +1,5 @@
 package dev.tidemark.rig.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +14,6 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.ExternalVersion;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.consensus.LogPosition;
@@ -28,7 +26,6 @@ import dev.tidemark.home.store.RangeScan;
 import dev.tidemark.home.store.StoreUpdate;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,12 +58,18 @@ class GeneratedListingsTest {
     @Test
     void equalsALoadedStoreThroughWritesReopeningAndACheckpoint() {
         GeneratedRows rows = loadRows(GeneratedListings.formatSpecification("shop", LISTINGS), INDEX_ID);
-        try (DocumentStore loaded = new DocumentStore(directory.resolve("loaded"), TOPOLOGY, 32 << 20, () -> {}, Assertions::fail);
+        try (DocumentStore loaded =
+                        new DocumentStore(directory.resolve("loaded"), TOPOLOGY, 32 << 20, () -> {}, Assertions::fail);
                 DocumentStore generated = new DocumentStore(
                         directory.resolve("generated"), TOPOLOGY, 32 << 20, () -> {}, Assertions::fail, rows)) {
             loaded.writeUpdates(createUpdates(IntStream.range(0, LISTING_COUNT)
                     .mapToObj(id -> new DocumentRecord.Put(
-                            GeneratedRows.FIRST_SEQ_NO + id, INDEX_ID, Integer.toString(id), 1, ExternalVersion.NONE, createSource(id, 0)))
+                            GeneratedRows.FIRST_SEQ_NO + id,
+                            INDEX_ID,
+                            Integer.toString(id),
+                            1,
+                            ExternalVersion.NONE,
+                            createSource(id, 0)))
                     .toList()));
             for (int writeCount : new int[] {1, 100, 500, 1_500}) {
                 long sinceSeqNo = seqNo;
@@ -81,8 +84,9 @@ class GeneratedListingsTest {
                 generated.replaceState(directory.resolve("checkpoint"));
                 assertSameContents(generated, loaded, sinceSeqNo);
             }
-            assertThat(generated.readDocument(new DocumentKey(OTHER_INDEX_ID, "1"), true)).isEqualTo(DocumentState.ABSENT);
-            assertThat(scanIndex(generated, OTHER_INDEX_ID, 0, false)).hasSize(3).allMatch(line -> line.startsWith("HashRange"));
+            assertThat(generated.readDocument(new DocumentKey(OTHER_INDEX_ID, "1"), true))
+                    .isEqualTo(DocumentState.ABSENT);
+            assertThat(scanIndex(generated, OTHER_INDEX_ID, 0, false)).isEmpty();
         }
     }
 
@@ -91,7 +95,8 @@ class GeneratedListingsTest {
         int idCount = 400_000;
         List<String> ids = new ArrayList<>();
         IdHashOrder order = new IdHashOrder(idCount);
-        IntStream.range(0, 7).forEach(shard -> order.iterateIds(HashRange.ofShard(shard, 7)).forEachRemaining(ids::add));
+        IntStream.range(0, 7)
+                .forEach(shard -> order.iterateIds(HashRange.ofShard(shard, 7)).forEachRemaining(ids::add));
 
         assertThat(ids.stream().map(HashRange::hashId).distinct().count()).isLessThan(idCount);
         assertThat(ids)
@@ -153,7 +158,8 @@ class GeneratedListingsTest {
                         Stream.of("01", "+1", "-1", "١", "a", "99999999999"))
                 .map(id -> new DocumentKey(INDEX_ID, id))
                 .forEach(key -> Stream.of(false, true)
-                        .forEach(withSource -> assertThat(Json.MAPPER.writeValueAsString(actual.readDocument(key, withSource)))
+                        .forEach(withSource -> assertThat(
+                                        Json.MAPPER.writeValueAsString(actual.readDocument(key, withSource)))
                                 .isEqualTo(Json.MAPPER.writeValueAsString(expected.readDocument(key, withSource)))));
         for (long sinceSeqNo : new long[] {0, LISTING_COUNT / 2, LISTING_COUNT + 1, lastSeqNo}) {
             for (boolean omitsTombstones : new boolean[] {false, true}) {
@@ -163,14 +169,15 @@ class GeneratedListingsTest {
         }
     }
 
-    /** Returns the range of each chunk, followed by its records. */
+    /** Returns the records of all chunks. A chunk of recent changes may end at another hash, because it skips no generated rows. */
     private static List<String> scanIndex(DocumentStore store, long indexId, long sinceSeqNo, boolean omitsTombstones) {
         List<String> lines = new ArrayList<>();
         for (int shardNumber = 0; shardNumber < 3; shardNumber++) {
             for (HashRange range = HashRange.ofShard(shardNumber, 3); range.getWidth() > 0; ) {
-                RangeScan scan = store.scanRange(new BackfillRequest(indexId, range, sinceSeqNo, 0, 30_000, omitsTombstones), 0)
+                RangeScan scan = store.scanRange(
+                                new BackfillRequest(indexId, range, sinceSeqNo, 0, 30_000, omitsTombstones), 0)
                         .orElseThrow();
-                lines.add(scan.range().toString());
+                assertThat(scan.records()).allMatch(record -> scan.range().contains(HashRange.hashId(record.id())));
                 scan.records().forEach(record -> lines.add(Json.MAPPER.writeValueAsString(record)));
                 range = new HashRange(scan.range().end(), range.end());
             }

@@ -1,6 +1,5 @@
 package dev.tidemark.rig.workload;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.tidemark.core.Json;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,7 +54,8 @@ class WorkloadTest {
             weights[rank / (rankCount / counts.length)] += Math.pow(rank + 1, -0.9);
         }
         for (int bucket = 0; bucket < counts.length; bucket++) {
-            double expected = sampleCount * weights[bucket] / Arrays.stream(weights).sum();
+            double expected =
+                    sampleCount * weights[bucket] / Arrays.stream(weights).sum();
             assertThat((double) counts[bucket]).isCloseTo(expected, within(5 * Math.sqrt(expected)));
         }
     }
@@ -64,7 +65,8 @@ class WorkloadTest {
         SlotRanking ranking = new SlotRanking(10, new int[] {0, 3, 4, 7, 9});
         ranking.setSlot(1, 10);
 
-        assertThat(IntStream.range(0, ranking.getRankCount()).map(ranking::getSlot)).containsExactly(1, 10, 5, 6, 8);
+        assertThat(IntStream.range(0, ranking.getRankCount()).map(ranking::getSlot))
+                .containsExactly(1, 10, 5, 6, 8);
         assertThat(ranking.copyInitialRanking().getSlot(1)).isEqualTo(2);
     }
 
@@ -86,8 +88,8 @@ class WorkloadTest {
     @Test
     void writesFollowTheMixAndTouchOnlyLiveListings() {
         WriteEncoder encoder = new WriteEncoder(LISTINGS, new ListingIndex("listings"), Partition.ALL);
-        WriteGenerator generator = new WriteGenerator(
-                encoder, new SlotRanking(1000, new int[0]), 1, 30_000, new SplittableRandom(1));
+        WriteGenerator generator =
+                new WriteGenerator(encoder, new SlotRanking(1000, new int[0]), 1, 30_000, new SplittableRandom(1));
         List<WriteBatch> batches =
                 Stream.generate(generator::createBatch).limit(20_000).toList();
         List<Write> writes =

@@ -25,6 +25,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +60,7 @@ final class ConnectionPool {
     private final @Nullable SslContext sslContext;
     private final @Nullable String authorization;
     private final int connectionLimit;
+    private final ConnectionPolicy policy;
     private final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
     private final SequencedSet<Exchange> queuedExchanges = new LinkedHashSet<>();
     private int connectionCount;
@@ -68,7 +70,7 @@ final class ConnectionPool {
     private boolean connectScheduled;
     private boolean closed;
 
-    ConnectionPool(EventLoop loop, URI gateway, Credentials credentials, int connectionLimit) {
+    ConnectionPool(EventLoop loop, URI gateway, Credentials credentials, int connectionLimit, ConnectionPolicy policy) {
         boolean secure = "https".equals(gateway.getScheme());
         if (gateway.getHost() == null
                 || gateway.getUserInfo() != null
@@ -88,6 +90,7 @@ final class ConnectionPool {
         boolean confidential = secure || SecurityDirectory.isLoopback(gateway.getHost());
         this.authorization = credentials.apiKey() == null || !confidential ? null : "Bearer " + credentials.apiKey();
         this.connectionLimit = connectionLimit;
+        this.policy = policy;
     }
 
     private static SslContext getSslContext(Credentials credentials) {
@@ -101,9 +104,9 @@ final class ConnectionPool {
             long deadlineNanos,
             Consumer<RestResponse> onResponse,
             Consumer<RequestFailedException> onFailure) {
-        Exchange exchange = new Exchange(request, onResponse, onFailure);
+        Exchange exchange = new Exchange(request, deadlineNanos, onResponse, onFailure);
         try {
-            loop.execute(() -> startExchange(exchange, deadlineNanos));
+            loop.execute(() -> startExchange(exchange));
         } catch (RejectedExecutionException e) {
             exchange.failRequest("the client is closed");
         }
@@ -116,14 +119,17 @@ final class ConnectionPool {
         });
     }
 
-    private void startExchange(Exchange exchange, long deadlineNanos) {
+    private void startExchange(Exchange exchange) {
         if (closed || queuedExchanges.size() >= MAX_QUEUED_REQUESTS) {
             exchange.failRequest(
                     closed ? "the client is closed" : MAX_QUEUED_REQUESTS + " requests are already queued");
             return;
         }
-        exchange.timer =
-                loop.schedule(exchange::expireRequest, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (exchange.sendDeadlineNanos - System.nanoTime() <= 0) {
+            exchange.failUnsentRequest();
+            return;
+        }
+        exchange.scheduleExpiry(exchange.sendDeadlineNanos);
         // A gateway soon closes a connection that has carried no request, which could race with its first one.
         Connection oldest = idleConnections.peekFirst();
         Connection connection =
@@ -140,10 +146,11 @@ final class ConnectionPool {
         while (!connectScheduled
                 && !closed
                 && connectionCount < connectionLimit
-                && connectingCount < Math.min(CONNECT_BURST_COUNT, queuedExchanges.size())) {
+                && connectingCount < queuedExchanges.size()
+                && (policy.reconnects() || connectingCount < CONNECT_BURST_COUNT)) {
             long nowNanos = System.nanoTime();
             long delayNanos = Math.max(nextConnectNanos - nowNanos, -CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS);
-            if (delayNanos > 0) {
+            if (delayNanos > 0 && !policy.reconnects()) {
                 connectScheduled = true;
                 loop.schedule(
                         () -> {
@@ -199,8 +206,11 @@ final class ConnectionPool {
             connectionCount--;
             // Only handshakes are rate-limited: requests to a gateway that refuses connections must fail without delay.
             nextConnectNanos -= CONNECT_INTERVAL_NANOS;
-            if (!responding) {
-                failQueuedExchanges(result.isSuccess() ? "connection closed" : describeCause(result.cause()));
+            String reason = result.isSuccess() ? "connection closed" : describeCause(result.cause());
+            if (policy.reconnects() && !queuedExchanges.isEmpty()) {
+                queuedExchanges.removeFirst().failRequest(reason);
+            } else if (!responding) {
+                failQueuedExchanges(reason);
             }
         } else {
             connection.releaseConnection();
@@ -225,6 +235,8 @@ final class ConnectionPool {
 
     private final class Exchange {
         final RestRequest request;
+        final long deadlineNanos;
+        final long sendDeadlineNanos;
         final Consumer<RestResponse> onResponse;
         final Consumer<RequestFailedException> onFailure;
 
@@ -238,26 +250,53 @@ final class ConnectionPool {
         long sentNanos;
         boolean failed;
 
-        Exchange(RestRequest request, Consumer<RestResponse> onResponse, Consumer<RequestFailedException> onFailure) {
+        Exchange(
+                RestRequest request,
+                long deadlineNanos,
+                Consumer<RestResponse> onResponse,
+                Consumer<RequestFailedException> onFailure) {
             this.request = request;
+            this.deadlineNanos = deadlineNanos;
+            Duration sendTimeout = policy.sendTimeout();
+            sendDeadlineNanos = sendTimeout == null
+                    ? deadlineNanos
+                    : deadlineNanos
+                            - Math.max(0, request.timeout().minus(sendTimeout).toNanos());
             this.onResponse = onResponse;
             this.onFailure = onFailure;
         }
 
+        void scheduleExpiry(long expiryNanos) {
+            timer = loop.schedule(this::expireRequest, expiryNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+
         /**
-         * The connection gets the whole timeout from the send. In a backlog every request expires just after its send,
-         * so closing then would leave no connection to drain the backlog.
+         * Unless the policy reconnects, the connection gets the whole timeout from the send. In a backlog every request expires just
+         * after its send, so closing then would leave no connection to drain the backlog.
          */
         void expireRequest() {
-            String reason = "timeout after " + request.timeout().toMillis() + " ms";
-            if (connection != null) {
-                Connection sender = connection;
+            Connection sender = connection;
+            if (sender == null) {
+                queuedExchanges.remove(this);
+                failUnsentRequest();
+            } else if (deadlineNanos - System.nanoTime() > 0) {
+                scheduleExpiry(deadlineNanos);
+            } else {
+                String reason = describeTimeout();
                 failRequest(reason);
-                long delayNanos = sentNanos + request.timeout().toNanos() - System.nanoTime();
+                long delayNanos =
+                        policy.reconnects() ? 0 : sentNanos + request.timeout().toNanos() - System.nanoTime();
                 timer = loop.schedule(() -> sender.abortConnection(reason), delayNanos, TimeUnit.NANOSECONDS);
-            } else if (queuedExchanges.remove(this)) {
-                failRequest(reason);
             }
+        }
+
+        void failUnsentRequest() {
+            failRequest(
+                    sendDeadlineNanos == deadlineNanos ? describeTimeout() : "no connection within the send timeout");
+        }
+
+        private String describeTimeout() {
+            return "timeout after " + request.timeout().toMillis() + " ms";
         }
 
         void cancelTimer() {

@@ -12,6 +12,12 @@ public final class RequestFailedException extends IOException {
         this.sent = sent;
     }
 
+    /** The stack is that of an I/O thread, and an overloaded gateway causes thousands of these a second. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+
     /** Returns true if the server may have executed the request, and false if no byte of it left this process. */
     public boolean isOutcomeUnknown() {
         return sent;

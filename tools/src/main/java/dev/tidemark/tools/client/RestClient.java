@@ -12,8 +12,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Owns the I/O threads of an asynchronous HTTP/1.1 client. Futures complete on those threads. Thread-safe. */
 public final class RestClient implements AutoCloseable {
-    private static final int MAX_CONNECTIONS_PER_GATEWAY = 2_048;
-
     private final EventLoopGroup eventLoops;
     private final int threadCount;
     private final Credentials credentials;
@@ -33,16 +31,20 @@ public final class RestClient implements AutoCloseable {
         return openTarget(List.of(gateway));
     }
 
-    /** Returns a target with its own connections to {@code gateways}, which it opens on demand. */
     public RestTarget openTarget(List<URI> gateways) {
+        return openTarget(gateways, ConnectionPolicy.DEFAULT);
+    }
+
+    /** Returns a target with its own connections to {@code gateways}, which it opens on demand. */
+    public RestTarget openTarget(List<URI> gateways, ConnectionPolicy policy) {
         if (gateways.isEmpty()) {
             throw new IllegalArgumentException("expected at least one gateway URL");
         }
         List<ConnectionPool> pools = new ArrayList<>();
         for (EventExecutor loop : eventLoops) {
             for (URI gateway : gateways) {
-                int connectionLimit = Math.ceilDiv(MAX_CONNECTIONS_PER_GATEWAY, threadCount);
-                pools.add(new ConnectionPool((EventLoop) loop, gateway, credentials, connectionLimit));
+                int connectionLimit = Math.ceilDiv(policy.maxConnectionsPerGateway(), threadCount);
+                pools.add(new ConnectionPool((EventLoop) loop, gateway, credentials, connectionLimit, policy));
             }
         }
         allPools.addAll(pools);

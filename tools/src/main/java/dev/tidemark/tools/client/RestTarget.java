@@ -40,8 +40,13 @@ public final class RestTarget {
 
     /** Completes with a response of any status, or fails with {@link RequestFailedException}, never wrapped. */
     public CompletableFuture<RestResponse> send(RestRequest request) {
+        return send(request, System.nanoTime());
+    }
+
+    /** As {@link #send(RestRequest)}, with timeouts that count from the {@link System#nanoTime} {@code startNanos}. */
+    public CompletableFuture<RestResponse> send(RestRequest request, long startNanos) {
         CompletableFuture<RestResponse> result = new CompletableFuture<>();
-        long deadlineNanos = System.nanoTime() + request.timeout().toNanos();
+        long deadlineNanos = startNanos + request.timeout().toNanos();
         sendAttempt(request, new BitSet(), deadlineNanos, result);
         return result;
     }

@@ -2,6 +2,7 @@ package dev.tidemark.tools.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -103,7 +104,8 @@ class RestClientTest {
         RestRequest request = RestRequest.create("GET", "/held", "").withTimeout(Duration.ofMinutes(5));
         EventLoopGroup loops = Sockets.createEventLoopGroup("pool", 1);
         try {
-            ConnectionPool pool = new ConnectionPool(loops.next(), url, new Credentials(null, null), 1);
+            ConnectionPool pool =
+                    new ConnectionPool(loops.next(), url, new Credentials(null, null), 1, ConnectionPolicy.DEFAULT);
             CompletableFuture<RequestFailedException> failure = new CompletableFuture<>();
             pool.submit(request, System.nanoTime() + TimeUnit.SECONDS.toNanos(5), _ -> {}, failure::complete);
             assertThat(failure.get().isOutcomeUnknown()).isTrue();
@@ -118,6 +120,46 @@ class RestClientTest {
             assertThat(exchanges.poll(1, TimeUnit.MINUTES).getRemoteAddress()).isEqualTo(clientAddress);
         } finally {
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    @Test
+    void reconnectingPolicyOpensAConnectionForEachRequestToAStalledGateway() {
+        RestTarget target = client.openTarget(List.of(url), new ConnectionPolicy(null, true, 1_000));
+        RestRequest request = RestRequest.create("POST", "/hang", "{}").withTimeout(Duration.ofMinutes(5));
+
+        // The default policy would need over 15 s for this many connections.
+        IntStream.range(0, 900).forEach(_ -> target.send(request).exceptionally(_ -> null));
+
+        await().atMost(Duration.ofSeconds(15)).until(() -> requestCount.get() == 900);
+    }
+
+    @Test
+    void neverSendsARequestAfterItsSendTimeout() throws Exception {
+        BlockingQueue<HttpExchange> exchanges = new LinkedBlockingQueue<>();
+        server.createContext("/held", exchanges::add);
+        Duration sendTimeout = Duration.ofMinutes(1);
+        try (RestClient singleClient = new RestClient(1, client.getCredentials())) {
+            RestTarget target = singleClient.openTarget(List.of(url), new ConnectionPolicy(sendTimeout, false, 1));
+            RestRequest request = RestRequest.create("POST", "/echo", "{}").withTimeout(Duration.ofMinutes(5));
+            CompletableFuture<RestResponse> held = target.send(RestRequest.create("GET", "/held"));
+            HttpExchange exchange = exchanges.take();
+
+            Throwable failure = target.send(
+                            request,
+                            System.nanoTime() - sendTimeout.minusMillis(200).toNanos())
+                    .handle((_, thrown) -> thrown)
+                    .get(30, TimeUnit.SECONDS);
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+
+            assertThat(failure).hasMessageContaining("was not sent: no connection within the send timeout");
+            assertThat(held.get().status()).isEqualTo(200);
+            assertThat(target.send(request, System.nanoTime() - 2 * sendTimeout.toNanos()))
+                    .failsWithin(Duration.ofSeconds(30));
+            assertThat(target.execute(request).status()).isEqualTo(200);
+            assertThat(requestCount).hasValue(1);
         }
     }
 
