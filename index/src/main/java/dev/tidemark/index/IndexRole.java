@@ -92,7 +92,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         () -> diskUsage.withFailed(diskUsage.failed() || diskProbe.hasFailed()),
                         view -> {
                             channel.observeView(view);
-                            storage.setWritesNewFormats(view.latestCatalog().supports(ClusterVersion.V0_4));
+                            
                             // The manager opens and reports no replica before its first view. Views repeat.
                             if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
                                 listener.accept(view);

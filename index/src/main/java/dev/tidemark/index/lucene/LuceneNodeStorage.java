@@ -244,7 +244,7 @@ public final class LuceneNodeStorage implements NodeStorage {
         this.segmentWarmer = segmentWarmer;
     }
 
-    /** Sets whether the cluster version is at least 0.4. Until then, a peer of release 0.3.0 may copy any commit. */
+    /** Only tests pass false, to obtain segments in the formats that release 0.3.0 has stored. */
     public void setWritesNewFormats(boolean writesNewFormats) {
         this.writesNewFormats = writesNewFormats;
     }
