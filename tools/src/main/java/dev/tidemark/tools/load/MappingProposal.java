@@ -124,9 +124,11 @@ final class MappingProposal {
     }
 
     private static boolean isGeoPoint(JsonNode value) {
-        return value.size() == 2
-                && value.path("lat").isNumber()
-                && value.path("lon").isNumber();
+        return value.size() == 2 && isCoordinate(value.path("lat")) && isCoordinate(value.path("lon"));
+    }
+
+    private static boolean isCoordinate(JsonNode value) {
+        return value.isNumber() || (value.isString() && ColumnConverter.isPlainNumber(value.asString()));
     }
 
     private static boolean isSingleTerm(String text) {

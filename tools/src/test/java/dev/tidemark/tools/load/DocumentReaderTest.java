@@ -154,6 +154,14 @@ class DocumentReaderTest {
         assertThat(readAll(csv)).startsWith("{\"a\":\"x\",\"b\":" + number + "}");
     }
 
+    @ParameterizedTest
+    @CsvSource({"48.1, geo_point", "-8, geo_point", "north, ''"})
+    void proposesAGeoPointForQuotedCoordinates(String latitude, String expectedType) throws IOException {
+        readAll("{\"location\":{\"lat\":\"" + latitude + "\",\"lon\":\"11.5\"}}");
+
+        assertThat(mappings.at("/properties/location/type").asString("")).isEqualTo(expectedType);
+    }
+
     @Test
     void proposesDoubleForIntegersOtherThanIds() throws IOException {
         assertThat(readAll("{\"price\":20}\n".repeat(10_000)
