@@ -113,6 +113,16 @@ class RankingTest {
                 .containsExactly(List.of("1"), List.of("2"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            '_script': {'type': 'number', 'script': '1'}               | a sort by [_script] is not supported
+            'absent': {'unmapped_type': 'long'}                        | [unmapped_type] is not supported
+            '_geo_distance': {'absent': [1, 2], 'ignore_unmapped': true} | [ignore_unmapped] is not supported
+            """)
+    void namesAnUnsupportedSort(String sort, String expectedReason) {
+        index.assertRefused("{'sort': {" + sort + "}}", expectedReason);
+    }
+
     /** The field {@code rank} of each document is its id. */
     private static SmallIndex createRankedIndex(int shardCount, int documentCount) throws IOException {
         return new SmallIndex(
