@@ -8,6 +8,8 @@ index_url=$1
 shift
 export PGCLIENTENCODING=UTF8
 max_batch_bytes=5000000
+# Ends a request on a connection that was cut silently. A CURL_OPTION --max-time overrides it.
+request_timeout_seconds=120
 
 run_sql() { psql --no-psqlrc --quiet --no-align --tuples-only --set ON_ERROR_STOP=1 "$@"; }
 
@@ -54,7 +56,7 @@ while true; do
 
   # The last three characters are the status.
   response=$(tail -n +2 <<<"$batch" |
-    curl --silent --show-error --write-out '%{http_code}' "$@" "$index_url/_bulk" \
+    curl --silent --show-error --max-time "$request_timeout_seconds" --write-out '%{http_code}' "$@" "$index_url/_bulk" \
       --header 'Content-Type: application/x-ndjson' --data-binary @-)
   status=${response: -3}
   if [[ $status == 413 && $versions == *,* ]]; then

@@ -1,3 +1,4 @@
+-- Needs PostgreSQL 14 or later.
 -- Each change of a listing adds a row to an outbox, in the same transaction. feed.sh sends the rows to Tidemark.
 CREATE TABLE IF NOT EXISTS listings (
     id bigint PRIMARY KEY,

@@ -6,7 +6,6 @@ import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.resources.NodeResources;
 import dev.tidemark.core.resources.WorkClass;
@@ -92,7 +91,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         () -> diskUsage.withFailed(diskUsage.failed() || diskProbe.hasFailed()),
                         view -> {
                             channel.observeView(view);
-                            
+
                             // The manager opens and reports no replica before its first view. Views repeat.
                             if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
                                 listener.accept(view);

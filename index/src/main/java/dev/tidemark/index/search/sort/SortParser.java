@@ -73,8 +73,10 @@ public final class SortParser {
             case "_seq_no" -> new SortColumn.SeqNo(StoredDocuments.UPDATE_SEQ_NO_FIELD, descending);
             case StoredDocuments.ID_FIELD -> new TermColumn(name, false, descending, false, TermColumn.MISSING_HIGHEST);
             case "_geo_distance" -> parseDistanceColumn(options, descending);
-            case "_script" -> throw new IllegalArgumentException("a sort by [_script] is not supported; sort by the [_score] of a [script_score] query");
- default -> parseFieldColumn(name, options, descending);
+            case "_script" ->
+                throw new IllegalArgumentException(
+                        "a sort by [_script] is not supported; sort by the [_score] of a [script_score] query");
+            default -> parseFieldColumn(name, options, descending);
         };
         options.rejectUnreadKeys();
         return column;
@@ -90,8 +92,8 @@ public final class SortParser {
         Mode mode = parseMode(options, descending);
         String missing = options.getString("missing", "_last");
         FieldMapping field = getField(name, "unmapped_type", options.findString("unmapped_type") != null);
-        SortColumn column = createColumn(
-                new SortKey(field, descending, mode == Mode.MAX, missing.equals("_first") == descending));
+        SortColumn column =
+                createColumn(new SortKey(field, descending, mode == Mode.MAX, missing.equals("_first") == descending));
         boolean customMissing = !missing.equals("_first") && !missing.equals("_last");
         if (column instanceof SortColumn.Numeric numeric) {
             return new SortColumn.Numeric(
@@ -148,7 +150,8 @@ public final class SortParser {
         List<GeoPoint> origins = GeoPoint.splitPoints(options.getNode(name)).stream()
                 .map(GeoPoint::parsePoint)
                 .toList();
-        if (!(getField(name, "ignore_unmapped", ignoresUnmapped) instanceof GeoPointMapping field) || !field.hasDocValues()) {
+        if (!(getField(name, "ignore_unmapped", ignoresUnmapped) instanceof GeoPointMapping field)
+                || !field.hasDocValues()) {
             throw new IllegalArgumentException("field [" + name + "] is not a geo_point with doc values");
         }
         if (mode == Mode.SUM || origins.isEmpty() || origins.size() > MAX_ELEMENT_COUNT) {
@@ -159,11 +162,14 @@ public final class SortParser {
     }
 
     /** {@code optionName} is the option for an unmapped field, which changes nothing for a mapped one. */
- private FieldMapping getField(String name, String optionName, boolean hasOption) {
+    private FieldMapping getField(String name, String optionName, boolean hasOption) {
         FieldMapping field = schema.resolveField(name);
         if (field == null) {
             throw new ApiException(
-                    400, "query_shard_exception", "no mapping found for [" + name + "] in order to sort on" + (hasOption ? "; [" + optionName + "] is not supported, so map the field" : ""));
+                    400,
+                    "query_shard_exception",
+                    "no mapping found for [" + name + "] in order to sort on"
+                            + (hasOption ? "; [" + optionName + "] is not supported, so map the field" : ""));
         }
         return field;
     }
