@@ -3,17 +3,12 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
-import dev.tidemark.tools.client.Credentials;
-import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
-import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -25,11 +20,9 @@ class ByteCountsIT {
     @Test
     void givesCompressedSizesOnlyToAdminWhileAnIndexHidesFields() throws IOException {
         try (TestCluster cluster = TestCluster.start(
-                        "byte-counts", LocalClusterSpec.builder().regionCount(1).enableSecurity());
-                RestClient readClient = createReadClient(cluster.getProcesses().getDirectory())) {
+                        "byte-counts", LocalClusterSpec.builder().regionCount(1).enableSecurity())) {
             RestTarget admin = cluster.getTarget(HOME);
-            RestTarget reader = readClient.openTarget(
-                    cluster.getProcesses().getEndpoints().getRegion(HOME).gateways());
+            RestTarget reader = cluster.openTargetWithRole("read");
             String metricsPath = "/metrics?node=" + cluster.findLeader();
             cluster.createIndex("shops", "{}");
             TestCluster.waitFor("the log's size")
@@ -59,12 +52,6 @@ class ByteCountsIT {
             assertThat(fetchResponse(admin, "/_stats").requireJson().findValues("store"))
                     .hasSize(6);
         }
-    }
-
-    private static RestClient createReadClient(Path directory) {
-        String readKey = Credentials.readApiKey(new SecurityDirectory(directory).getApiKeyFile("read"));
-        return new RestClient(
-                1, new Credentials(LocalCluster.loadCredentials(directory).sslContext(), readKey));
     }
 
     private static List<JsonNode> listWanByteCounts(RestTarget target) throws IOException {

@@ -5,10 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestTarget;
 import dev.tidemark.tools.client.WanRelayLookup;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -35,6 +37,7 @@ final class TestCluster implements AutoCloseable {
 
     private final LocalCluster processes;
     private final RestClient client;
+    private final Map<String, RestClient> clientsByRole = new ConcurrentHashMap<>();
     private final Map<String, List<RestTarget>> gatewayTargetsByRegion = new ConcurrentHashMap<>();
     private final Map<String, RestTarget> targetsByRegion = Collections.synchronizedMap(new LinkedHashMap<>());
 
@@ -93,6 +96,14 @@ final class TestCluster implements AutoCloseable {
 
     RestTarget openTarget(URI gateway) {
         return client.openTarget(gateway);
+    }
+
+    /** Returns home's gateways of a secure cluster, with the API key of {@code role}. */
+    RestTarget openTargetWithRole(String role) {
+        Path directory = processes.getDirectory();
+        return clientsByRole
+                .computeIfAbsent(role, _ -> new RestClient(1, new Credentials(LocalCluster.loadCredentials(directory).sslContext(), Credentials.readApiKey(new SecurityDirectory(directory).getApiKeyFile(role)))))
+                .openTarget(processes.getEndpoints().getRegion(HOME).gateways());
     }
 
     /** Sends a request that must succeed at the first attempt. */
@@ -168,6 +179,7 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
+        clientsByRole.values().forEach(RestClient::close);
         processes.close();
         IOUtils.rm(processes.getDirectory().resolve("data"));
         for (String node : processes.getEndpoints().nodes().keySet()) {
