@@ -120,6 +120,12 @@
             <configuration>
               <excludedGroups>${it.excluded.groups}</excludedGroups>
               <forkCount>${it.fork.count}</forkCount>
+              <!-- The longest classes start first, by the durations in .surefire-functional, which bin/test provides. -->
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>functional</runOrderStatisticsFileChecksum>
+              <properties>
+                <configurationParameters>junit.jupiter.testmethod.order.default=org.apache.maven.surefire.junitplatform.ReverseOrdering$ReverseMethodOrder</configurationParameters>
+              </properties>
             </configuration>
           </execution>
         </executions>
