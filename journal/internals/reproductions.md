@@ -7,8 +7,8 @@ trigger, and the docstring names further variants.
 ```sh
 rig/scripts/repro/run_all.py --quick       # those in quick.txt, as bin/test does; they need no root
 rig/scripts/repro/run_all.py 8 21-25       # by bug number
-rig/scripts/repro/run_all.py               # all: about 390 scripts, with one job per five cores
-KEEP_CLUSTER=1 python3 -B rig/scripts/repro/search_paging_omits_missing_values.py   # keeps the nodes' logs
+rig/scripts/repro/run_all.py               # all: about 350 scripts, with one job per five cores
+KEEP_CLUSTER=1 python3 -B rig/scripts/repro/operator_reseed_promotes_canary.py   # keeps the nodes' logs
 ```
 
 | verdict | meaning | fails the run |
@@ -27,8 +27,8 @@ KEEP_CLUSTER=1 python3 -B rig/scripts/repro/search_paging_omits_missing_values.p
 | `TIDEMARK_OPENSEARCH_HOME` | `.ci/install-opensearch DIRECTORY` |
 | `TIDEMARK_PREVIOUS_HOME` | A checkout of the release that the script names: 0.1.0 (`d27396d`), 0.2.0 (`67681933`), 0.3.0 (`00d47870`) or 0.4.0 (`703c4d5d`). Run `mvn -q verify -Dmaven.test.skip=true` there and here. `TIDEMARK_FIRST_HOME` is 0.1.0 in a script that needs both. The runner sets them from one `--release VERSION DIRECTORY` for each, if the docstring has `TIDEMARK_PREVIOUS_HOME (VERSION)`. |
 
-`quick.txt` has six scripts that kill nodes, cut off a region or restore home, and then six without a fault. The long ones come first, so that the
-jobs end together. A script belongs there only if it needs no root, judges no lag, and passes on overloaded cores.
+`quick.txt` has six scripts that kill nodes, cut off a region or restore home. On 32 cores they run at once.
+A script belongs there only if it needs no root, judges no lag, and passes on overloaded cores.
 
 A script that restores home must not wait for green, because health is red until the write hold ends: see `wait_for_green_but_for_hold`. One that needs
 a rebuild must check that it began, because many changes apply in place: see `add_field`.
