@@ -40,6 +40,7 @@
     <micrometer.version>1.18.0</micrometer.version>
     <ratis.version>3.3.0</ratis.version>
     <leak.detection.level>simple</leak.detection.level>
+    <test.jit.options/>
     <test.jvm.options>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-modules=jdk.incubator.vector</test.jvm.options>
     <errorprone.options>-Xplugin:ErrorProne -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:AnnotatedPackages=dev.tidemark -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand</errorprone.options>
   </properties>
@@ -138,7 +139,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- For BufferLeakExtension. -->
-          <argLine>${test.jvm.options} -Djunit.jupiter.extensions.autodetection.enabled=true -Dio.netty.leakDetection.level=${leak.detection.level} -Dio.netty.leakDetection.samplingInterval=1</argLine>
+          <argLine>${test.jvm.options} ${test.jit.options} -Djunit.jupiter.extensions.autodetection.enabled=true -Dio.netty.leakDetection.level=${leak.detection.level} -Dio.netty.leakDetection.samplingInterval=1</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
