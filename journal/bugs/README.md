@@ -67,15 +67,15 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [5](005-safe-to-stop-too-early.md) | fixed | wrong | A node is `safe_to_stop` while it serves the only copy. | `partition_drain_safe_to_stop_too_early` |
 | [6](006-watermark-falls-after-a-move.md) | fixed | wrong | A relay returns to an earlier machine: the watermark falls, and a deleted document is back. In the model, three disk losses also reused an incarnation number. | `readpoint_watermark_decreases_after_relay_move` |
 | [7](007-refresh-without-searchable-shard.md) | fixed | wrong | `refresh` and index creation report success while a shard cannot be searched. | `history_refresh_succeeds_without_searchable_shard` |
-| [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | `search_delete_by_query_deletes_non_matches` `search_delete_by_query_advances_now` |
-| [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | `search_paging_omits_missing_values` |
-| [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | `search_aggregation_cache_counts_deleted` |
-| [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | `search_min_score_fails_on_deleted` |
+| [8](008-delete-by-query-deletes-non-matches.md) | fixed | loss | `_delete_by_query` matches 10,000 documents and deletes all 40,000, with no fault. `now` also advances between its pages. | ApiRegressionIT |
+| [9](009-paging-omits-missing-values.md) | fixed | wrong | A scroll or `search_after` by a date or long returns 150 of 1,000 documents once they are flushed. | ApiRegressionIT |
+| [10](010-aggregation-cache-counts-deleted.md) | fixed | wrong | The aggregation cache keeps counting a deleted document. | ApiRegressionIT |
+| [11](011-min-score-fails-on-deleted.md) | fixed | wrong | Under `min_score`, a deleted document makes the search fail with 400. | ApiRegressionIT |
 | [12](012-replicas-score-differently.md) | fixed | wrong | Replicas score differently at one watermark, so a page repeats a hit. | `search_scores_change_at_one_watermark` |
 | [13](013-date-range-numeric-bounds.md) | fixed | wrong | `date_range` misreads numeric bounds. Five smaller differences from OpenSearch. | AggregationParametersTest, ScrollTest, ReplicaScoresTest |
 | [14](014-scroll-ignores-freshness.md) | fixed | wrong | A scroll ignores the freshness headers. | `region_scroll_ignores_freshness_headers` |
 | [15](015-float-paging-rounds-twice.md) | fixed | wrong | Paging by a float omits hits or loops at one value, which is rounded twice. | SortValuesTest |
-| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | `rebuild_unconfirmed_field_changes` `rebuild_date_field_loses_template_copy` |
+| [16](016-unconfirmed-field-changes.md) | fixed | wrong | Four mapping changes, and a new date field under a template, empty a field unconfirmed, so `must_not` returns banned listings. | ApiRegressionIT `rebuild_date_field_loses_template_copy` |
 | [17](017-saved-document-unindexed.md) | fixed | wrong | After the upgrade, a saved document is unindexed on one replica only. Hits differ at one watermark, while health is green and `verify` clean. | `upgrade_saved_document_unindexed` `upgrade_earlier_commit_differs` `upgrade_earlier_commit_differs --oversized` |
 | [18](018-put-mapping-deletes-excludes.md) | fixed | leak | `PUT _mapping` deletes `_source.excludes`. The script's second line is bug 103. | `rebuild_put_mapping` |
 | [19](019-read-key-sees-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `ignore_mapping`. | ReadRoutesTest |
@@ -119,7 +119,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [52](052-highlights-and-distance-sorts.md) | fixed | stall | Highlights and distance sorts run over 20 s under `timeout: 1s`. | `stress_search_ignores_timeout` |
 | [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_permit_wait_ignores_timeout` |
 | [54](054-slow-top-hits-fails-under-writes.md) | fixed | promise | A slow `top_hits` or `inner_hits` search gets 503 under any writes. | `search_slow_top_hits_fails_under_writes` |
-| [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | `search_collapse_exceeds_limits` |
+| [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | ApiRegressionIT |
 | [56](056-scroll-closed-by-writes.md) | fixed | promise | The only scroll of a cluster is closed under 2,000 writes/s, and so are many points that open in a row. | `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` `search_many_points_closed_under_writes` † |
 
 ## Home stops or fails writes after an ordinary fault
@@ -188,18 +188,18 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [104](104-high-level-client-refused.md) | fixed | promise | The high-level client's upsert, `deleteByQuery`, `putMapping` and `createPit` get 400. | `clients_high_level_client_refused` |
 | [105](105-load-stops-early.md) | fixed | promise | `load` ends at one skipped id, and at once if its gateway is restarting. | `clients_load_stops_early` |
 | [106](106-small-api-differences.md) | fixed | promise | Eight small ones; in one, a pipelined get overtakes its `_refresh` †. | `clients_small_api_differences` |
-| [107](107-null-sort-settings.md) | fixed | promise | A rebuild refuses null sort settings. | `history_rebuild_refuses_null_sort` |
+| [107](107-null-sort-settings.md) | fixed | promise | A rebuild refuses null sort settings. | ApiRegressionIT |
 
 ## Found during the fixes
 
 | bug | status | class | what happens | scripts |
 | --- | --- | --- | --- | --- |
 | [112](112-leaf-relay-blocks-restored-region.md) | fixed | stall | A leaf relay that survives home's loss keeps the restored region at 503. | `operator_leaf_relay_blocks_restored_region` |
-| [113](113-cache-drops-best-phrase-hits.md) | fixed | wrong | Once its field is cached, `match_phrase` omits the best hits. | `search_cache_drops_best_phrase_hits` |
-| [114](114-highlight-returns-excluded-fields.md) | fixed | leak | `highlight` returns the text of excluded fields. | `security_highlight_returns_excluded_fields` |
+| [113](113-cache-drops-best-phrase-hits.md) | fixed | wrong | Once its field is cached, `match_phrase` omits the best hits. | ApiRegressionIT |
+| [114](114-highlight-returns-excluded-fields.md) | fixed | leak | `highlight` returns the text of excluded fields. | ApiRegressionIT |
 | [115](115-geohash-box-omits-matches.md) | fixed | loss | A `geo_bounding_box` with geohash corners omits matches, so `_delete_by_query` under `must_not` deletes them. | SearchParametersTest |
-| [116](116-range-bucket-rounds-long-bounds.md) | fixed | wrong | `range` buckets round long bounds above 2^53. | `search_range_bucket_rounds_long_bounds` |
-| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | `search_mapping_format_prefix` `search_parameter_differences` |
+| [116](116-range-bucket-rounds-long-bounds.md) | fixed | wrong | `range` buckets round long bounds above 2^53. | ApiRegressionIT |
+| [117](117-parameter-differences.md) | fixed | wrong | Seven unlisted differences from OpenSearch. | ApiRegressionIT |
 | [118](118-preview-with-unindexed-document.md) | fixed | wrong | A preview answers from a generation that stored a document unindexed. | `core_preview_answers_with_unindexed_document` |
 | [119](119-delete-by-query-hides-conflicts.md) | fixed | wrong | `_delete_by_query` skips a changed match, and reports no conflict. | DeleteByQueryTest |
 | [120](120-dead-joining-node-blocks-membership.md) | fixed | stall | A log node that dies while it joins blocks every later membership change. | `operator_dead_joining_log_node_blocks_membership` |
@@ -208,8 +208,8 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [123](123-lost-shard-affects-other-indexes.md) | fixed | promise | A lost shard fails other indexes' `_msearch` items, and keeps a deleted index searchable. | `core_lost_shard_affects_other_indexes` |
 | [124](124-local-rebuild-uses-the-wan-after-a-pause.md) | fixed | promise | A paused local rebuild fetches the rest over the WAN. | `core_local_rebuild_uses_wan_after_pause` `core_local_rebuild_uses_wan_after_pause --past-retention` |
 | [125](125-gateway-keeps-old-catalog.md) | fixed | wrong | A gateway that outlives its region's disks answers from the wrong index. | `operator_surviving_gateway_keeps_old_catalog`, RegionViewTest |
-| [126](126-java-and-node-calls-refused.md) | fixed | promise | Three calls of the Java and Node clients fail. | `clients_java_and_node_calls_refused` |
-| [127](127-valid-searches-refused.md) | fixed | promise | Valid scrolls, `top_hits` and `collapse` get 400, and deeply nested patterns get 500. | `search_valid_requests_refused` |
+| [126](126-java-and-node-calls-refused.md) | fixed | promise | Three calls of the Java and Node clients fail. | ApiRegressionIT |
+| [127](127-valid-searches-refused.md) | fixed | promise | Valid scrolls, `top_hits` and `collapse` get 400, and deeply nested patterns get 500. | ApiRegressionIT |
 | [128](128-new-nodes-found-second-history.md) | fixed | loss | Three replacement log nodes found a second history, and old gateways save writes in it. | `operator_new_log_nodes_found_second_history` |
 | [129](129-abandoned-disk-rejoins.md) | fixed | loss | After a restore, an override or a rollback of all disks, one log node on an abandoned disk makes home lose saved writes. | `operator_old_disk_after_recovery_loses_writes` `homelog_newer_disk_after_rollback_loses_writes` |
 | [130](130-documented-restore-directory.md) | fixed | promise | The documented `restore` writes to a directory that the systemd unit does not read. | `operator_documented_restore_directory` |
@@ -230,20 +230,20 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [145](145-load-in-mixed-cluster.md) | fixed | promise | Caused by the fixes of 26 and 28: a 0.2.0 leader ignores `if_max_seq_no`, and `load` refuses a mixed cluster. | none |
 | [146](146-revoked-key-waiting-read.md) | fixed | leak | A revoked key reads later writes through a read that waits for `min_watermark`. | `security_revoked_key_waiting_read` |
 | [147](147-migration-drops-versions.md) | fixed | loss | The migration guide's copy drops external versions. | `clients_migration_drops_versions` |
-| [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | `security_preview_returns_excluded_fields` |
+| [148](148-preview-returns-excluded-fields.md) | fixed | leak | A `read` key gets excluded fields with `?generation=`. | ApiRegressionIT |
 | [149](149-load-merges-ids.md) | fixed | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and reads one column of lists as a table. | DocumentReaderTest |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
 | [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing. Remaining: while their region is cut off. | `readpoint_expired_witness_stops_reads`; fixed part: `readpoint_expired_witness_stops_reads --connected` |
 | [152](152-passed-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
 | [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
-| [154](154-errors-quote-excluded-fields.md) | fixed | leak | The errors of a rebuild and of an update quote the value of an excluded field. | `security_rebuild_error_quotes_excluded_field` |
-| [155](155-preview-indexes-hidden-field.md) | fixed | leak | A preview returns the values of a hidden field that only its generation indexes. | `security_preview_returns_unindexed_values` |
+| [154](154-errors-quote-excluded-fields.md) | fixed | leak | The errors of a rebuild and of an update quote the value of an excluded field. | ApiRegressionIT |
+| [155](155-preview-indexes-hidden-field.md) | fixed | leak | A preview returns the values of a hidden field that only its generation indexes. | ApiRegressionIT |
 | [156](156-abandoned-delete-at-paused-gateway.md) | fixed | loss | A `DELETE /index` or a write that its client abandoned at a paused gateway executes later: it deletes the recreated index, or reopens a sold listing. | `rebuild_abandoned_delete_at_paused_gateway` † HttpServerTest, DeleteByQueryTest, WriteForwarderTest |
 | [157](157-directory-sync-ignored.md) | fixed | promise | A replica takes its commits for durable although the sync of their directory failed. | `region_failed_directory_sync_ignored` |
 | [158](158-large-definition-not-rebuilt.md) | fixed | promise | A definition over 2 MB can be created, but not rebuilt. | `rebuild_large_definition_refused` |
 | [159](159-preview-refused-after-correction.md) | fixed | promise | Caused by the fix of 118: a ready region refuses previews for a document that has been corrected. | `rebuild_preview_refused_after_correction` |
-| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | `search_exists_ignores_unmapped_fields` |
-| [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | `search_synonym_rules_differ` |
+| [161](161-exists-ignores-unmapped-fields.md) | fixed | loss | With `dynamic` omitted, `exists` and field patterns skip unmapped fields, so `_delete_by_query` deletes documents that do not match. | ApiRegressionIT |
+| [162](162-synonym-rules-differ.md) | fixed | wrong | Synonym rules pass through earlier synonym filters and `preserve_original`. | ApiRegressionIT |
 | [163](163-busy-workers-delay-revocation.md) | fixed | leak | Heavy reads delay the revocation of a key by over 20 s. | `security_busy_workers_delay_revocation` |
 | [164](164-load-alters-codes-and-ids.md) | fixed | wrong | `load` changes codes and time slots, and takes wrong ids. | DocumentReaderTest |
 | [165](165-missing-and-max-docs.md) | fixed | wrong | A URL's `max_docs` replaces a lower one in the body. A date sort misreads a quoted `missing`. | SortValuesTest, DeleteByQueryTest |
@@ -266,7 +266,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [182](182-hung-disk-pins-relay-logs.md) | fixed | promise | A hung index disk makes the relays' logs grow without a bound. | `readpoint_hung_disk_pins_relay_logs` |
 | [183](183-dead-copy-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after 5 s of lag, a dead only copy stops other indexes for 45 s. | `readpoint_dead_copy_stalls_other_indexes` |
 | [184](184-delete-frees-no-space.md) | fixed | stall | Caused by the fix of 77: on disks without inodes, deleting an index frees no space. | `readpoint_delete_frees_no_space` |
-| [185](185-rebuild-exposes-hidden-fields.md) | fixed | leak | A rebuild whose mappings omit `_source` exposes hidden fields unconfirmed. | `security_rebuild_exposes_hidden_fields` |
+| [185](185-rebuild-exposes-hidden-fields.md) | fixed | leak | A rebuild whose mappings omit `_source` exposes hidden fields unconfirmed. | ApiRegressionIT |
 | [186](186-export-omits-writes-after-last-tick.md) | fixed | loss | `export` omits the writes that relays hold after the last tick. | `operator_export_omits_writes_after_last_tick` |
 | [187](187-routed-writes-on-slow-link.md) | fixed | stall | Writes that pass through another region are resent until they fail, if the route is slow. | `history_routed_writes_on_slow_link` |
 | [188](188-reads-outlast-timeout.md) | fixed | promise | A read's timeout omits its wait for a gateway worker, and slow lookups delay bulks. | `stress_lookups_outlast_timeout` |
@@ -279,7 +279,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [195](195-small-requests-block-nodes.md) | fixed | crash | Alias actions of 300 kB end a node. Long wildcard patterns block its workers. | `stress_small_request_blocks_node` |
 | [196](196-dead-relay-blocks-restored-region.md) | fixed | stall | Caused by the fix of 26: one dead relay keeps a region from following a restore that lost nothing. | `readpoint_dead_relay_blocks_restored_region` |
 | [197](197-recovering-region-limits-writers.md) | fixed | promise | A region that returns during a pause of the writers makes them get 429. | `flow_recovering_region_limits_writers` |
-| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | `security_pattern_error_quotes_hidden_keys` |
+| [198](198-pattern-error-quotes-hidden-keys.md) | fixed | leak | Caused by the fix of 161: the 400 for a field pattern reveals the keys of a hidden object. | ApiRegressionIT |
 | [199](199-half-hour-bucket.md) | fixed | wrong | `calendar_interval: hour` has an extra bucket in `Australia/Lord_Howe`. | none |
 | [200](200-delete-by-query-reserves-no-memory.md) | fixed | promise | The pages of `_delete_by_query` reserve no gateway memory. | none |
 | [201](201-emptied-log-node-never-rejoins.md) | fixed | stall | An emptied log node never rejoins if the leader's appender for it fails once. | `logfaults_failed_appender_strands_member` |
@@ -295,10 +295,10 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [211](211-load-reads-hour-range-as-offset.md) | fixed | wrong | `load` reads the time slot `09:00 -11` as an instant. | DocumentReaderTest |
 | [212](212-rollback-exposes-hidden-fields.md) | fixed | leak | The rollback of a rebuild that added `_source.excludes` exposes the fields unconfirmed. | `security_rollback_exposes_hidden_fields` `security_rollback_exposes_hidden_fields --region` |
 | [213](213-revoked-key-running-bulk.md) | fixed | leak | A bulk saves 56,000 documents after its key's revocation. | `security_revoked_key_running_bulk` |
-| [214](214-top-hits-fractional-missing.md) | fixed | wrong | With a fractional `missing` on an integer field, `top_hits` has other documents than its bucket. | `search_top_hits_fractional_missing` |
-| [215](215-html-strip-drops-text.md) | fixed | wrong | `html_strip` drops all text after a tag such as `<styled-text>`. | `search_html_strip_drops_text` |
-| [216](216-nested-ignores-strict.md) | fixed | promise | A `nested` field accepts scalars, and ignores `strict`. | `search_nested_ignores_strict` |
-| [217](217-source-with-byte-order-mark.md) | fixed | promise | A source with a byte-order mark gets 400. | `clients_source_with_byte_order_mark` |
+| [214](214-top-hits-fractional-missing.md) | fixed | wrong | With a fractional `missing` on an integer field, `top_hits` has other documents than its bucket. | ApiRegressionIT |
+| [215](215-html-strip-drops-text.md) | fixed | wrong | `html_strip` drops all text after a tag such as `<styled-text>`. | ApiRegressionIT |
+| [216](216-nested-ignores-strict.md) | fixed | promise | A `nested` field accepts scalars, and ignores `strict`. | ApiRegressionIT |
+| [217](217-source-with-byte-order-mark.md) | fixed | promise | A source with a byte-order mark gets 400. | ApiRegressionIT |
 | [218](218-oversized-names-and-settings.md) | fixed | stall | A field name or a setting of megabytes blocks a thread. A deeply nested `_meta` breaks `GET /_mapping`. | `stress_oversized_names_and_settings` |
 | [219](219-single-write-behind-expensive-document.md) | fixed | promise | A single write waits 2.6 s for another client's expensive document. | `stress_request_delays_single_writes document` † |
 | [220](220-large-response-blocks-transport.md) | fixed | promise | Large aggregation results block a transport thread, and delay writes by 0.9 s. | `stress_request_delays_single_writes aggregations` † |
@@ -312,7 +312,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [228](228-filter-path-and-explain-outlast-timeout.md) | fixed | stall | `filter_path` and `_explain` outlast their timeout and their client, and bulks fail meanwhile. | `stress_requests_outlast_timeout` `stress_filter_path_outlasts_timeout` |
 | [229](229-search-parsing-exhausts-heap.md) | fixed | crash | Parsing one search exhausts a gateway's heap. | `stress_search_parsing_exhausts_heap` |
 | [230](230-delete-by-query-ignores-new-field.md) | fixed | loss | Caused by the fix of 103: in a region that has not switched, `_delete_by_query` takes an acknowledged new field for absent. | `rebuild_delete_by_query_ignores_new_field` `rebuild_delete_by_query_ignores_new_field --in-place` `rebuild_hidden_field_ends_added_field_check` |
-| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | `search_geo_query_ignores_unmapped_field` `search_rare_names_and_parameters_differ stored_field include_in_root` |
+| [231](231-unindexed-field-taken-for-absent.md) | fixed | loss | `ignore_unmapped`, and `exists` on a stored or nested field, take an unindexed field for absent. | ApiRegressionIT |
 | [232](232-later-rebuild-loses-rollback.md) | fixed | promise | A rebuild that starts during a cut loses a canary's rollback. | `rebuild_later_rebuild_loses_rollback` `rebuild_later_rebuild_loses_rollback --failed` `rebuild_later_rebuild_loses_rollback --automatic` |
 | [233](233-no-relay-shown-as-taking-over.md) | fixed | promise | With two dead relays and a lagging survivor, `cluster nodes` names no relay as taking over. | `operator_dead_relays_with_lagging_survivor` |
 | [234](234-restarted-leader-lacks-receipt.md) | fixed | promise | A write fails at a change of leader if the next leader has restarted since it was sent. | `logfaults_restarted_leader_lacks_receipt` `logfaults_restarted_leader_lacks_receipt --wipe` |
@@ -324,9 +324,9 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [240](240-blocked-apply-keeps-writes.md) | fixed | stall | A former leader whose apply is blocked keeps writes until they fail. | `logdelay_blocked_apply_keeps_writes` |
 | [241](241-jump-inflates-capacity.md) | fixed | promise | Caused by the fix of 26: after a region has replayed a jump of positions, no burst to it is bounded. | `flow_jump_inflates_region_capacity` † |
 | [242](242-rebuild-drops-values-unconfirmed.md) | fixed | wrong | A rebuild empties a field without confirmation, by `ignore_above`, `null_value` or `ignore_malformed`. | MappingChangesTest, RebuildTest |
-| [243](243-null-bound-of-range.md) | fixed | wrong | A null bound beside another bound of a `range` query differs from OpenSearch. | `search_rare_names_and_parameters_differ null_bound` |
-| [244](244-collapse-by-field-named-score.md) | fixed | wrong | `collapse` by a field named `_score` returns one group. | `search_rare_names_and_parameters_differ score_field` |
-| [245](245-sub-aggregation-named-key.md) | fixed | promise | A sub-aggregation named `key` or `doc_count` beside `top_hits` gets 500. | `search_rare_names_and_parameters_differ bucket_key` |
+| [243](243-null-bound-of-range.md) | fixed | wrong | A null bound beside another bound of a `range` query differs from OpenSearch. | ApiRegressionIT |
+| [244](244-collapse-by-field-named-score.md) | fixed | wrong | `collapse` by a field named `_score` returns one group. | ApiRegressionIT |
+| [245](245-sub-aggregation-named-key.md) | fixed | promise | A sub-aggregation named `key` or `doc_count` beside `top_hits` gets 500. | ApiRegressionIT |
 | [246](246-wiped-copy-stalls-other-indexes.md) | fixed | stall | An only copy that loses its disk during a cut stops every other index for its whole replay. | `readpoint_wiped_copy_stalls_other_indexes` |
 | [247](247-local-rebuild-ignores-moved-copy.md) | fixed | promise | A local rebuild reads from home although a moved only copy still serves. | `rebuild_ignores_moved_copy` |
 | [248](248-exact-shard-fills-relay-disks.md) | fixed | stall | With a second index, a long catch-up still fills the relays' disks, and never ends. | `readpoint_exact_shard_fills_relay_disks` |
@@ -346,7 +346,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [263](263-load-ignores-added-field.md) | fixed | wrong | Through a region that has not switched, `load` leaves a new numeric field unconverted. | `clients_load_ignores_added_field` |
 | [264](264-put-mapping-hides-failure.md) | fixed | promise | `PUT _mapping` returns 200 after its timeout although its rebuild has failed. | `rebuild_put_mapping_hides_failure` |
 | [265](265-late-delete-behind-proxy.md) | fixed | loss | A `DELETE /index` on an open connection to a paused gateway deletes the recreated index. | `rebuild_late_delete_behind_proxy` |
-| [266](266-repeated-hour-and-filter-path.md) | fixed | wrong | A repeated local time in `Europe/London`, and an excluding `filter_path`, differ from OpenSearch. | `search_repeated_hour_and_filter_path_differ` |
+| [266](266-repeated-hour-and-filter-path.md) | fixed | wrong | A repeated local time in `Europe/London`, and an excluding `filter_path`, differ from OpenSearch. | ApiRegressionIT |
 | [267](267-coalesced-expensive-update.md) | fixed | promise | Single writes wait for another client's small update of an expensive document. | `stress_request_delays_single_writes update` † |
 | [268](268-field-patterns-exhaust-heap.md) | fixed | crash | Field patterns expand to millions of clauses, and exhaust a gateway's heap. | `stress_field_patterns_exhaust_heap` |
 | [269](269-lagging-node-leads-after-rollback.md) | fixed | wrong | A log node that never restarted leads after a rollback of the others: a lost history meets `min_watermark`, or a deleted document is back. | `homelog_lagging_node_leads_after_rollback` `homelog_lagging_node_leads_after_rollback --forced` `homelog_lagging_node_leads_after_rollback --relays` `homelog_lagging_node_leads_after_rollback --two-regions` |
@@ -500,7 +500,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [911](911-trigger-inverts-changes.md) | fixed | wrong | The PostgreSQL trigger inverts two changes of one statement, so a sold listing stays on sale. | ClientExamplesIT |
 | [912](912-load-ignores-number-format.md) | fixed | wrong | `load` indexes the `scaled_float` price `1.250` as 1.25 under `--decimal-separator comma`. | SourceConverterTest |
 | [913](913-load-ignores-date-options.md) | fixed | wrong | `load` ignores its date options if the mapping has a `format`: `20240131` becomes 1970. | SourceConverterTest |
-| [914](914-changes-alters-surrogate.md) | fixed | wrong | `tidemark changes` prints `?` for an unpaired surrogate. | `changes_command_alters_unpaired_surrogate` ChangeFeedIT |
+| [914](914-changes-alters-surrogate.md) | fixed | wrong | `tidemark changes` prints `?` for an unpaired surrogate. | ChangeFeedIT |
 | [915](915-migration-rounds-null-value.md) | fixed | wrong | The migration guide rounds a large `null_value`. | MigrationGuideTest |
 | [916](916-rejected-row-blocks-outbox.md) | fixed | stall | One rejected row stops the PostgreSQL feed for good. | ClientExamplesIT |
 | [917](917-listing-refuses-large-documents.md) | fixed | promise | `--from-start` cannot print documents of 60 kB. | ChangeFeedIT |
@@ -600,7 +600,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1140](1140-replayed-feed-revives-deleted-across-upgrade.md) | open | wrong | Across the upgrade from 0.4.0, a replayed feed revives a deleted listing. Remaining, and argued impossible: an id that was deleted under 0.3.0, or before the next new index, rebuild or leader (WriteRulesTest). | WriteRulesTest |
 | [1141](1141-stopped-consumer-outlives-lock.md) | fixed | wrong | A consumer of `changes --exec` outlives its lock. | `changes_stopped_consumer_outlives_lock` ChangesCommandTest |
 | [1142](1142-trigger-needs-update-privilege.md) | fixed | wrong | After the fix of 911, the PostgreSQL trigger needs the UPDATE privilege, and records a delete under a row policy. | `postgresql_trigger_needs_update_privilege` ClientExamplesIT |
-| [1143](1143-gzip-bulk-drops-later-member.md) | fixed | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | `writes_gzip_bulk_drops_later_member` HttpServerTest |
+| [1143](1143-gzip-bulk-drops-later-member.md) | fixed | loss | A gzipped bulk whose later member has a damaged header gets 200 without its later items. | HttpServerTest |
 | [1144](1144-accepts-rounded-copies-and-null-ids.md) | fixed | wrong | `load` saves a fraction that an integer sub-field or `copy_to` target truncates. | `load_accepts_rounded_copies_and_null_ids` SourceConverterTest |
 | [1145](1145-accepts-rounded-copies-and-null-ids.md) | fixed | loss | `load` merges rows whose id is `NaN`, `Null`, `#REF!`, or `"NULL"` in NDJSON. | `load_accepts_rounded_copies_and_null_ids --ids` SourceConverterTest |
 | [1150](1150-local-up-fails-during-write-hold.md) | fixed | stall | After the fix of 350, `local up` fails on a restored home that holds writes. | `operator_move_home_lowers_watermark` |
@@ -666,12 +666,12 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1524](1524-failed-handler-leaves-request-open.md) | fixed | stall | A failure in the handler of a response leaves its request without an answer. | HomeSenderTest |
 | [1530](1530-load-drops-row-after-outdated-row.md) | fixed | loss | `load` drops a relisting if an outdated row lies between it and a null row of its version. | SourceConverterTest |
 | [1540](1540-concurrent-load-fails-on-recreated-index.md) | fixed | promise | Beside another load, the load of a recreated index fails, and the write hold stays. | ExportTargetTest |
-| [1550](1550-repeated-parameter-exhausts-heap.md) | fixed | crash | Caused by the fix of 880: two scripts with a repeated parameter exhaust the leader's heap. | `writes_repeated_parameter_ends_leaders` |
+| [1550](1550-repeated-parameter-exhausts-heap.md) | fixed | crash | Caused by the fix of 880: two scripts with a repeated parameter exhaust the leader's heap. | ApiRegressionIT |
 | [1551](1551-update-reveals-hidden-structure.md) | fixed | leak | Caused by the fixes of 880 and 1290: an update tells a `write` key of a hidden key, and of the number of hidden elements. | `security_update_reveals_hidden_structure` |
 | [1552](1552-whitespace-removal-prevents-attribute-update.md) | fixed | promise | Caused by the fix of 1290: a `write` key's price change becomes a put. | `security_update_reveals_hidden_structure --whitespace` |
 | [1553](1553-restricted-update-stalls-writes.md) | fixed | stall | Caused by the fix of 1290: a `write` key's update with a long array stalls all writes. | `writes_restricted_update_stalls_writes` |
 | [1554](1554-assignment-and-equal-version-overwrite.md) | fixed | loss | Caused by the fixes of 880 and 285: an assignment erases a value, and an equal external version overwrites a confirmed write. | ScriptedUpdateTest, WriteRulesTest |
-| [1555](1555-replay-fails-beside-unrelated-dotted-key.md) | fixed | loss | The fix of 880 does not apply to a document with any dotted key. | `writes_replay_fails_beside_unrelated_dotted_key` |
+| [1555](1555-replay-fails-beside-unrelated-dotted-key.md) | fixed | loss | The fix of 880 does not apply to a document with any dotted key. | ApiRegressionIT |
 | [1560](1560-paused-gateway-is-no-witness.md) | fixed | wrong | `recover` ignores a paused gateway that alone has served a lost write, and that gateway stops its region when it resumes. | ServedHistoryTest, RegionEvidenceTest, `readpoint_gateway_witness_is_lost` `readpoint_gateway_witness_is_lost --drain` |
 | [1561](1561-gateway-restart-erases-reported-loss.md) | fixed | wrong | A gateway's restart erases a loss that it has reported. | ServedHistoryTest, `readpoint_gateway_witness_is_lost --restart` |
 | [1562](1562-old-gateway-reads-within-hold.md) | fixed | wrong | A gateway of 0.4.0 serves the backup during the write hold. | VersionGateTest |
@@ -685,7 +685,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1601](1601-load-drops-increment-before-different-versions.md) | fixed | loss | `load` silently drops an equal increment if the homes' external versions differ. | DocumentHistoryTest |
 | [1602](1602-recovered-put-blocks-versioned-delete.md) | open | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. Remaining: one with an unversioned attribute update since the upgrade. | `upgrade_recovered_put_blocks_versioned_delete --counter`; fixed part: WriteRulesTest, LogNodeExportTest, `upgrade_recovered_put_blocks_versioned_delete` |
 | [1603](1603-repeated-load-omits-increment-after-retention.md) | fixed | loss | Once home's log lacks its increment, a repeated load no longer names the missing one. | DocumentHistoryTest |
-| [1630](1630-dotted-assignment-fails-in-replay.md) | fixed | wrong | Caused by the fix of 1554: a replayed assignment to a dotted key fails on its cleared parent. | `writes_replay_fails_on_dotted_key_of_cleared_parent` |
+| [1630](1630-dotted-assignment-fails-in-replay.md) | fixed | wrong | Caused by the fix of 1554: a replayed assignment to a dotted key fails on its cleared parent. | ApiRegressionIT |
 | [1631](1631-assignment-reveals-hidden-elements.md) | fixed | leak | Caused by the fix of 880: an assignment tells a `write` key whether an array has hidden elements. | `security_assignment_reveals_hidden_elements` |
 | [1632](1632-increment-hides-later-write.md) | fixed | loss | A counter at the same gateway lets an abandoned update replace a confirmed sale. | `writes_increment_hides_later_write` |
 | [1650](1650-intact-replica-reports-failure.md) | fixed | promise | Caused by the fix of 952: an intact replica reports a failure in order to be opened again. | RecoveryTest |
@@ -755,8 +755,6 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 
 Suspected losses and wrong answers come first. Most are from reading.
 
-- Simulation seeds 930842, 935247 and 1000931051 fail I8 with the code of `ed6beb0d`. Each has a re-seed, then an index's deletion and restore, and then the loss or isolation of a node. The point passes the re-seed although a shard of another index is not built, so that index answers 503.
-  By reading, the deletion justifies that, and `CutoverChecker` excuses only the ticks under the deletion's own catalog. That is unconfirmed, and the checker is unchanged.
 - Seed 1000910913 exceeds 3 s of lag with the code of `1f4bd8bd`. By its trace, the retention of 1 s ended before a relay had left a log node that was cut from the new leader.
 - By reading: while relays wait for home (1803), a small index could move the point past a late shard; three attempts did not show it. After 60 s without reports, they may discard the log that the old point needs.
 - If only a newer region has writes to a deleted index, `load` advises `recover`, and `recover` advises `load`. `--replace-topology` drops the backup's `admissionSeqNos`.

@@ -19,7 +19,11 @@ class ApiRegressionIT {
         // No case depends on failure detection, which these settings make tolerant of a loaded machine.
         cluster = TestCluster.start(
                 "api-regression",
-                LocalClusterSpec.builder().regionCount(1).enableSecurity().setting("timer_scale", "5").setting("raft.election_timeout", "2s"));
+                LocalClusterSpec.builder()
+                        .regionCount(1)
+                        .enableSecurity()
+                        .setting("timer_scale", "5")
+                        .setting("raft.election_timeout", "2s"));
         admin = cluster.getTarget(HOME);
     }
 

@@ -20,7 +20,7 @@ class ByteCountsIT {
     @Test
     void givesCompressedSizesOnlyToAdminWhileAnIndexHidesFields() throws IOException {
         try (TestCluster cluster = TestCluster.start(
-                        "byte-counts", LocalClusterSpec.builder().regionCount(1).enableSecurity())) {
+                "byte-counts", LocalClusterSpec.builder().regionCount(1).enableSecurity())) {
             RestTarget admin = cluster.getTarget(HOME);
             RestTarget reader = cluster.openTargetWithRole("read");
             String metricsPath = "/metrics?node=" + cluster.findLeader();

@@ -43,9 +43,18 @@ abstract class FlushedSegmentCases {
 
     @BeforeAll
     void writeAndFlushDocuments() throws IOException, InterruptedException {
-        sparse = createIndex(target, "sparse", "{'properties': {'sold_at': {'type': 'date'}, 'view_count': {'type': 'long'}}}");
-        sparse.writeDocuments("", SPARSE_DOCUMENT_COUNT, number -> number % 10 == 0 ? "{'sold_at': %d, 'view_count': %d}".formatted(1_700_000_000_000L + number, number) : "{}");
-        categories = createIndex(target, "categories", "{'properties': {'title': {'type': 'text'}, 'brand': {'type': 'text'}, 'category': {'type': 'keyword'}}}");
+        sparse = createIndex(
+                target, "sparse", "{'properties': {'sold_at': {'type': 'date'}, 'view_count': {'type': 'long'}}}");
+        sparse.writeDocuments(
+                "",
+                SPARSE_DOCUMENT_COUNT,
+                number -> number % 10 == 0
+                        ? "{'sold_at': %d, 'view_count': %d}".formatted(1_700_000_000_000L + number, number)
+                        : "{}");
+        categories = createIndex(
+                target,
+                "categories",
+                "{'properties': {'title': {'type': 'text'}, 'brand': {'type': 'text'}, 'category': {'type': 'keyword'}}}");
         categories.writeDocuments("", 3_000, _ -> "{'title': 'wool coat', 'brand': 'acme', 'category': 'coats'}");
         categories.writeDocument("sold", "{'title': 'red hat', 'brand': 'wool company', 'category': 'hats'}");
         deletedLikes = createLikesIndex("deleted-likes", "{'title': 'coat'}");
@@ -64,18 +73,24 @@ abstract class FlushedSegmentCases {
     }
 
     private TestIndex createLikesIndex(String name, String firstSource) throws IOException {
-        TestIndex index = createIndex(target, name, "{'properties': {'title': {'type': 'text'}, 'likes': {'type': 'integer'}}}");
+        TestIndex index =
+                createIndex(target, name, "{'properties': {'title': {'type': 'text'}, 'likes': {'type': 'integer'}}}");
         index.writeDocuments("", 100, number -> number == 0 ? firstSource : LIKED_SOURCE);
         return index;
     }
 
     /** The analyzer emits a word that equals its stem twice at one position. */
     private void createPhraseIndex() throws IOException {
-        phrases = createIndex(target, "phrases", "{'properties': {'title': {'type': 'text', 'analyzer': 'stems', 'search_analyzer': 'standard'}}}",
+        phrases = createIndex(
+                target,
+                "phrases",
+                "{'properties': {'title': {'type': 'text', 'analyzer': 'stems', 'search_analyzer': 'standard'}}}",
                 "'analysis': {'analyzer': {'stems': {'tokenizer': 'standard', 'filter': ['lowercase', 'keyword_repeat', 'porter_stem']}}}");
         phrases.writeDocuments("", 14_000, _ -> "{'title': 'red shoes with white laces in a box'}");
         phrases.writeDocuments("best-", 10, _ -> "{'title': 'red shoes'}");
-        double maxScore = phrases.search("{'query': " + PHRASE_QUERY + "}").requiredAt("/hits/max_score").asDouble();
+        double maxScore = phrases.search("{'query': " + PHRASE_QUERY + "}")
+                .requiredAt("/hits/max_score")
+                .asDouble();
         bestPhrasesQuery = "{'function_score': {'query': " + PHRASE_QUERY + ", 'min_score': " + maxScore * 0.99 + "}}";
         assertThat(phrases.countMatches(bestPhrasesQuery)).isEqualTo(10);
     }
@@ -85,15 +100,23 @@ abstract class FlushedSegmentCases {
     @ValueSource(strings = {"{'sold_at': 'desc'}", "{'view_count': 'asc'}"})
     void pagesThroughTheDocumentsWithoutASortValue(String sortColumn) throws IOException {
         List<String> scrolledIds = new ArrayList<>();
-        JsonNode page = sparse.read("POST", "/_search?scroll=1m", "{'size': 50, 'sort': [" + sortColumn + "]}").requireJson();
+        JsonNode page = sparse.read("POST", "/_search?scroll=1m", "{'size': 50, 'sort': [" + sortColumn + "]}")
+                .requireJson();
         while (!listIds(page).isEmpty() && scrolledIds.size() <= SPARSE_DOCUMENT_COUNT) {
             scrolledIds.addAll(listIds(page));
-            page = target.execute(RestRequest.create("POST", "/_search/scroll", Map.of("scroll", "1m", "scroll_id", page.required("_scroll_id")))).requireJson();
+            page = target.execute(RestRequest.create(
+                            "POST",
+                            "/_search/scroll",
+                            Map.of("scroll", "1m", "scroll_id", page.required("_scroll_id"))))
+                    .requireJson();
         }
 
-        List<String> expectedIds = IntStream.range(0, SPARSE_DOCUMENT_COUNT).mapToObj(Integer::toString).toList();
+        List<String> expectedIds = IntStream.range(0, SPARSE_DOCUMENT_COUNT)
+                .mapToObj(Integer::toString)
+                .toList();
         assertThat(scrolledIds).containsExactlyInAnyOrderElementsOf(expectedIds);
-        assertThat(sparse.listIdsBySearchAfter("'size': 50, 'sort': [" + sortColumn + ", '_doc']")).containsExactlyInAnyOrderElementsOf(expectedIds);
+        assertThat(sparse.listIdsBySearchAfter("'size': 50, 'sort': [" + sortColumn + ", '_doc']"))
+                .containsExactlyInAnyOrderElementsOf(expectedIds);
     }
 
     /** Bug 10. The deleted document is the last one with the word in {@code brand}. */
@@ -104,7 +127,8 @@ abstract class FlushedSegmentCases {
                    'must': {'multi_match': {'query': 'wool', 'type': 'cross_fields', 'fields': ['title', 'brand']}}}},
                  'aggs': {'categories': {'terms': {'field': 'category', 'size': 10}}}}""";
         for (int attempt = 0; attempt < 30; attempt++) {
-            assertThat(categories.search(search).requiredAt("/hits/total/value").asInt()).isEqualTo(3_001);
+            assertThat(categories.search(search).requiredAt("/hits/total/value").asInt())
+                    .isEqualTo(3_001);
         }
 
         categories.deleteDocument("sold");
@@ -112,30 +136,43 @@ abstract class FlushedSegmentCases {
         for (int attempt = 0; attempt < 20; attempt++) {
             JsonNode response = categories.search(search);
             assertThat(response.requiredAt("/hits/total/value").asInt()).isEqualTo(3_000);
-            assertThat(response.requiredAt("/aggregations/categories/buckets")).hasToString("[{\"key\":\"coats\",\"doc_count\":3000}]");
+            assertThat(response.requiredAt("/aggregations/categories/buckets"))
+                    .hasToString("[{\"key\":\"coats\",\"doc_count\":3000}]");
         }
     }
 
     /** Bug 11. */
     @Test
     void scoresNoDeletedOrReplacedDocumentUnderMinScore() throws IOException {
-        String query = "'query': {'function_score': {'query': {'match': {'title': 'coat'}}, 'field_value_factor': {'field': 'likes'}}}";
+        String query =
+                "'query': {'function_score': {'query': {'match': {'title': 'coat'}}, 'field_value_factor': {'field': 'likes'}}}";
         deletedLikes.deleteDocument("0");
         replacedLikes.writeDocument("0", LIKED_SOURCE);
 
         for (String search : List.of("{" + query + "}", "{" + query + ", 'min_score': 0.0001}")) {
-            assertThat(deletedLikes.search(search).requiredAt("/hits/total/value").asInt()).isEqualTo(99);
-            assertThat(replacedLikes.search(search).requiredAt("/hits/total/value").asInt()).isEqualTo(100);
+            assertThat(deletedLikes
+                            .search(search)
+                            .requiredAt("/hits/total/value")
+                            .asInt())
+                    .isEqualTo(99);
+            assertThat(replacedLikes
+                            .search(search)
+                            .requiredAt("/hits/total/value")
+                            .asInt())
+                    .isEqualTo(100);
         }
     }
 
     /** Bug 113. */
     @Test
     void returnsTheBestPhraseHitsOnceTheirFieldIsCached() throws IOException, InterruptedException {
-        List<String> expectedIds = IntStream.range(0, 10).mapToObj(number -> "best-" + number).toList();
+        List<String> expectedIds =
+                IntStream.range(0, 10).mapToObj(number -> "best-" + number).toList();
         for (int attempt = 0; attempt < 30; attempt++) {
             // A distinct timeout bypasses the response cache, and the sleep lets the field's cache fill.
-            assertThat(listIds(phrases.search("{'query': %s, 'timeout': '%dms'}".formatted(PHRASE_QUERY, 20_000 + attempt)))).isEqualTo(expectedIds);
+            assertThat(listIds(phrases.search(
+                            "{'query': %s, 'timeout': '%dms'}".formatted(PHRASE_QUERY, 20_000 + attempt))))
+                    .isEqualTo(expectedIds);
             Thread.sleep(100);
         }
         assertThat(phrases.countMatches(bestPhrasesQuery)).isEqualTo(10);

@@ -34,14 +34,20 @@ abstract class HiddenFieldCases {
                   'seller': {'type': 'keyword'}, 'note': {'type': 'text'}, 'email': {'type': 'keyword', 'index': false, 'doc_values': false},
                   'iban': {'type': 'text', 'index': false}, 'phone': {'type': 'text', 'copy_to': 'all_text'}, 'all_text': {'type': 'text'}}}""");
         String[] hiddenValues = {"lowest price 40", EMAIL, "DE89 3704", "555 0199"};
-        index.writeDocument("1", "{'title': 'wool coat', 'seller': 'ann', 'note': '%s', 'email': '%s', 'iban': '%s', 'phone': '%s'}".formatted((Object[]) hiddenValues));
-        String highlight = "'highlight': {'no_match_size': 1000, 'fields': {'note': {}, 'email': {}, 'iban': {}, 'all_text': {}}}";
+        index.writeDocument(
+                "1",
+                "{'title': 'wool coat', 'seller': 'ann', 'note': '%s', 'email': '%s', 'iban': '%s', 'phone': '%s'}"
+                        .formatted((Object[]) hiddenValues));
+        String highlight =
+                "'highlight': {'no_match_size': 1000, 'fields': {'note': {}, 'email': {}, 'iban': {}, 'all_text': {}}}";
 
         for (String search : List.of(
                 "{" + highlight + "}",
                 "{'size': 0, 'aggs': {'best': {'top_hits': {" + highlight + "}}}}",
                 "{'collapse': {'field': 'seller', 'inner_hits': {'name': 'best', " + highlight + "}}}")) {
-            assertThat(index.withTarget(reader).search(search).toString()).contains("wool coat").doesNotContain(hiddenValues);
+            assertThat(index.withTarget(reader).search(search).toString())
+                    .contains("wool coat")
+                    .doesNotContain(hiddenValues);
         }
     }
 
@@ -58,11 +64,20 @@ abstract class HiddenFieldCases {
     /** Bug 155. */
     @Test
     void hidesTheValuesThatOnlyTheRetainedGenerationIndexes() throws IOException {
-        TestIndex index = createIndex(admin, "hidden-values", "{" + EXCLUDED_EMAIL + ", 'properties': {'seller_email': {'type': 'keyword'}}}");
-        rebuildIndex(index, "'mappings': {" + EXCLUDED_EMAIL + "}, 'confirm_field_changes': ['seller_email'], 'keep_previous': '1h'");
+        TestIndex index = createIndex(
+                admin,
+                "hidden-values",
+                "{" + EXCLUDED_EMAIL + ", 'properties': {'seller_email': {'type': 'keyword'}}}");
+        rebuildIndex(
+                index,
+                "'mappings': {" + EXCLUDED_EMAIL
+                        + "}, 'confirm_field_changes': ['seller_email'], 'keep_previous': '1h'");
         index.writeDocument("1", SOURCE);
 
-        for (String search : List.of("{'docvalue_fields': ['seller_email']}", "{'sort': ['seller_email']}", "{'aggs': {'emails': {'terms': {'field': 'seller_email'}}}}")) {
+        for (String search : List.of(
+                "{'docvalue_fields': ['seller_email']}",
+                "{'sort': ['seller_email']}",
+                "{'aggs': {'emails': {'terms': {'field': 'seller_email'}}}}")) {
             assertThat(readText(index, "POST", "/_search?generation=1", search)).doesNotContain(EMAIL);
         }
     }
@@ -73,9 +88,19 @@ abstract class HiddenFieldCases {
         TestIndex index = createIndex(admin, "hidden-error", "{" + EXCLUDED_EMAIL + "}");
         index.withTarget(writer).send("PUT", "/_doc/1?refresh=true", SOURCE).requireJson();
 
-        index.send("POST", "/_rebuild", "{'mappings': {" + EXCLUDED_EMAIL + ", 'properties': {'seller_email': {'type': 'long', 'doc_values': false}}}, 'confirm_field_changes': ['_source']}").requireJson();
+        index.send(
+                        "POST",
+                        "/_rebuild",
+                        "{'mappings': {" + EXCLUDED_EMAIL
+                                + ", 'properties': {'seller_email': {'type': 'long', 'doc_values': false}}}, 'confirm_field_changes': ['_source']}")
+                .requireJson();
 
-        TestCluster.waitFor("the rebuild to fail").until(() -> index.read("GET", "/_rebuild", "").requireJson().path("state").asString().equals("failed"));
+        TestCluster.waitFor("the rebuild to fail")
+                .until(() -> index.read("GET", "/_rebuild", "")
+                        .requireJson()
+                        .path("state")
+                        .asString()
+                        .equals("failed"));
         assertThat(readText(index, "GET", "/_rebuild", "")).contains("failed").doesNotContain(EMAIL);
     }
 
@@ -86,7 +111,8 @@ abstract class HiddenFieldCases {
         index.writeDocument("1", SOURCE);
         String mappings = "'mappings': {" + TITLE_PROPERTY + "}";
 
-        assertThat(index.send("POST", "/_rebuild", "{" + mappings + "}").status()).isEqualTo(400);
+        assertThat(index.send("POST", "/_rebuild", "{" + mappings + "}").status())
+                .isEqualTo(400);
         assertThat(readText(index, "GET", "/_doc/1", "")).contains("wool coat").doesNotContain(EMAIL);
 
         rebuildIndex(index, mappings + ", 'confirm_field_changes': ['_source']");
@@ -96,11 +122,19 @@ abstract class HiddenFieldCases {
     /** Bug 198. */
     @Test
     void quotesNoKeyOfAHiddenObjectInTheErrorOfAFieldPattern() throws IOException {
-        TestIndex index = createIndex(admin, "hidden-keys", "{'_source': {'excludes': ['offers']}, 'properties': {'title': {'type': 'text'}, 'offers': {'type': 'object'}}}");
+        TestIndex index = createIndex(
+                admin,
+                "hidden-keys",
+                "{'_source': {'excludes': ['offers']}, 'properties': {'title': {'type': 'text'}, 'offers': {'type': 'object'}}}");
         index.writeDocument("1", "{'title': 'wool coat', 'offers': {'15550100': 40, '447700900123': 40}}");
 
         for (String field : List.of("offers", "offers.*", "offers.4*")) {
-            assertThat(readText(index, "POST", "/_search?filter_path=-_replication", "{'query': {'exists': {'field': '" + field + "'}}}")).doesNotContain("15550100", "447700900123");
+            assertThat(readText(
+                            index,
+                            "POST",
+                            "/_search?filter_path=-_replication",
+                            "{'query': {'exists': {'field': '" + field + "'}}}"))
+                    .doesNotContain("15550100", "447700900123");
         }
     }
 

@@ -102,7 +102,13 @@ final class TestCluster implements AutoCloseable {
     RestTarget openTargetWithRole(String role) {
         Path directory = processes.getDirectory();
         return clientsByRole
-                .computeIfAbsent(role, _ -> new RestClient(1, new Credentials(LocalCluster.loadCredentials(directory).sslContext(), Credentials.readApiKey(new SecurityDirectory(directory).getApiKeyFile(role)))))
+                .computeIfAbsent(
+                        role,
+                        _ -> new RestClient(
+                                1,
+                                new Credentials(
+                                        LocalCluster.loadCredentials(directory).sslContext(),
+                                        Credentials.readApiKey(new SecurityDirectory(directory).getApiKeyFile(role)))))
                 .openTarget(processes.getEndpoints().getRegion(HOME).gateways());
     }
 

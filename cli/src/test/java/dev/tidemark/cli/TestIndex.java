@@ -28,7 +28,12 @@ record TestIndex(RestTarget target, String name) {
     static TestIndex createIndex(RestTarget target, String name, String mappings, String settings) throws IOException {
         TestIndex index = new TestIndex(target, name);
         String separator = settings.isEmpty() ? "" : ",";
-        index.send("PUT", "", "{'mappings': %s, 'settings': {'number_of_shards': 1%s}}".formatted(mappings, separator + settings)).requireJson();
+        index.send(
+                        "PUT",
+                        "",
+                        "{'mappings': %s, 'settings': {'number_of_shards': 1%s}}"
+                                .formatted(mappings, separator + settings))
+                .requireJson();
         index.refresh();
         return index;
     }
@@ -48,7 +53,8 @@ record TestIndex(RestTarget target, String name) {
     }
 
     private RestRequest createRequest(String method, String path, String body) {
-        return RestRequest.create(method, "/" + name + path, body.replace('\'', '"')).withTimeout(TestCluster.TIMEOUT);
+        return RestRequest.create(method, "/" + name + path, body.replace('\'', '"'))
+                .withTimeout(TestCluster.TIMEOUT);
     }
 
     void refresh() throws IOException {
@@ -61,7 +67,8 @@ record TestIndex(RestTarget target, String name) {
 
     /** Writes the ids {@code idPrefix + number}, with {@code number} from 0. */
     void writeDocuments(String idPrefix, int count, IntFunction<String> sourceFactory) throws IOException {
-        writeDocuments(IntStream.range(0, count).mapToObj(number -> Map.entry(idPrefix + number, sourceFactory.apply(number))));
+        writeDocuments(IntStream.range(0, count)
+                .mapToObj(number -> Map.entry(idPrefix + number, sourceFactory.apply(number))));
     }
 
     void writeDocuments(Stream<Map.Entry<String, String>> sourcesById) throws IOException {
@@ -70,7 +77,8 @@ record TestIndex(RestTarget target, String name) {
                 .gather(Gatherers.windowFixed(BULK_SIZE))
                 .toList()) {
             byte[] lines = String.join("", items).replace('\'', '"').getBytes(UTF_8);
-            RestResponse response = target.execute(RestRequest.createBulk("/" + name + "/_bulk", lines).withTimeout(TestCluster.TIMEOUT));
+            RestResponse response = target.execute(
+                    RestRequest.createBulk("/" + name + "/_bulk", lines).withTimeout(TestCluster.TIMEOUT));
             assertThat(response.requireJson().findValues("error")).isEmpty();
         }
         refresh();
@@ -90,7 +98,10 @@ record TestIndex(RestTarget target, String name) {
     }
 
     int countMatches(String query) throws IOException {
-        return read("POST", "/_count", "{'query': " + query + "}").requireJson().required("count").asInt();
+        return read("POST", "/_count", "{'query': " + query + "}")
+                .requireJson()
+                .required("count")
+                .asInt();
     }
 
     /** Pages with {@code search_after}. {@code members} are those of the search's body, and include a {@code sort}. */
@@ -101,13 +112,18 @@ record TestIndex(RestTarget target, String name) {
             assertThat(ids).doesNotContain(listIds(page).getFirst());
             ids.addAll(listIds(page));
             JsonNode hits = page.requiredAt("/hits/hits");
-            page = search("{" + members + ", 'search_after': " + hits.get(hits.size() - 1).required("sort") + "}");
+            page = search("{" + members + ", 'search_after': "
+                    + hits.get(hits.size() - 1).required("sort") + "}");
         }
         return ids;
     }
 
     static List<String> listIds(JsonNode searchResponse) {
-        return searchResponse.requiredAt("/hits/hits").valueStream().map(hit -> hit.required("_id").asString()).toList();
+        return searchResponse
+                .requiredAt("/hits/hits")
+                .valueStream()
+                .map(hit -> hit.required("_id").asString())
+                .toList();
     }
 
     void waitForGeneration(int generation) {
