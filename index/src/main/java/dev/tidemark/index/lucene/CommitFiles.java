@@ -59,10 +59,7 @@ final class CommitFiles {
                 commit.add(writeDeletions(info, leaf, target));
                 UpdateTables updates = LuceneSnapshot.getUpdates(leaf);
                 segmentFiles.addAll(updates.listFileNames());
-                List<String> updateFiles = UpdateFiles.writeHeapTables(target, updates, leaf.getLiveDocs());
-                if (!updateFiles.isEmpty()) {
-                    userData.put(UPDATE_FILES_KEY_PREFIX + info.name, String.join(",", updateFiles));
-                }
+                putUpdateFiles(userData, info.name, UpdateFiles.writeHeapTables(target, updates, leaf.getLiveDocs()));
             } else {
                 bufferedLeaves.add(leaf);
             }
@@ -86,6 +83,12 @@ final class CommitFiles {
         List<String> names = new ArrayList<>(commit.files(true));
         commit.forEach(segment -> names.addAll(listUpdateFiles(commit, segment.info.name)));
         return names;
+    }
+
+    static void putUpdateFiles(Map<String, String> userData, String segmentName, List<String> fileNames) {
+        if (!fileNames.isEmpty()) {
+            userData.put(UPDATE_FILES_KEY_PREFIX + segmentName, String.join(",", fileNames));
+        }
     }
 
     /** Returns the update files of one segment of {@code commit}, oldest first. */

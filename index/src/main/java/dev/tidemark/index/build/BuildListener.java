@@ -1,0 +1,13 @@
+package dev.tidemark.index.build;
+
+import java.io.IOException;
+
+/** Observes one build. */
+public interface BuildListener {
+    /**
+     * Runs on each thread of the build, every few milliseconds of its work. An exception cancels the build, which throws it.
+     *
+     * @param doneFraction the share of the estimated work that is done, from 0 to 1. It never decreases.
+     */
+    void reportProgress(double doneFraction) throws IOException;
+}
