@@ -155,8 +155,12 @@ public abstract sealed class FieldMapping implements Mapping
         return false;
     }
 
+    final boolean hasExistsMarker() {
+        return indexed && !docValues && !hasNorms();
+    }
+
     final void addExistsMarker(Consumer<IndexableField> document) {
-        if (indexed && !docValues && !hasNorms()) {
+        if (hasExistsMarker()) {
             document.accept(new StringField(FIELD_NAMES_FIELD, name, Field.Store.NO));
         }
     }

@@ -203,24 +203,35 @@ public final class Schema {
      * @param limitsSteps whether to throw a {@link StepLimitException} beyond the steps of {@link DocumentLimits#checkSavedLimits}
      */
     public List<IndexableField> createDocument(Put put, boolean limitsSteps, Consumer<ApiException> onOmittedField) {
-        return limits.callUnlimited(() -> {
-            List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
+        List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
+        addMappedFields(put.id(), put.source(), limitsSteps, null, document::add, onOmittedField);
+        return document;
+    }
+
+    /** Unless {@code parsedFields} is null, it may skip the values of the other fields. */
+    void addMappedFields(
+            String id,
+            byte[] source,
+            boolean limitsSteps,
+            @Nullable Set<FieldMapping> parsedFields,
+            Consumer<IndexableField> document,
+            Consumer<ApiException> onOmittedField) {
+        limits.callUnlimited(() -> {
             Set<String> omittedNames = limits.findOversizedFields(
-                    put.id(),
-                    put.source(),
-                    limitsSteps ? DocumentLimits.computeMaxSavedSteps(put.source()) : Long.MAX_VALUE);
+                    id, source, limitsSteps ? DocumentLimits.computeMaxSavedSteps(source) : Long.MAX_VALUE);
             LongConsumer heapMeter = DocumentHeap.getMeter();
-            Consumer<IndexableField> meteredList = field -> {
+            Consumer<IndexableField> collector = field -> {
                 heapMeter.accept(DocumentHeap.FIELD_BYTES);
-                document.add(field);
+                document.accept(field);
             };
-            Consumer<IndexableField> collector = meteredList;
             if (!omittedNames.isEmpty()) {
                 onOmittedField.accept(DocumentLimits.createOmissionError(omittedNames));
-                collector = createCollector(meteredList, omittedNames);
+                collector = createCollector(collector, omittedNames);
+            } else if (parsedFields != null) {
+                collector = new FieldSelector(parsedFields, collector);
             }
-            SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, collector, onOmittedField);
-            return document;
+            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, collector, onOmittedField);
+            return true;
         });
     }
 

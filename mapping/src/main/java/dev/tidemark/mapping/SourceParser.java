@@ -136,7 +136,7 @@ final class SourceParser {
             if (pass.hasUnmappedName
                     && root.indexesUnmappedPaths()
                     && document != null
-                    && !(document instanceof FieldCounter)) {
+                    && !(document instanceof FieldCounter || document instanceof FieldSelector)) {
                 UnmappedPaths.listPaths(root.object(), new BytesRef(source)).stream()
                         .map(UnmappedPaths::createField)
                         .forEach(document);
@@ -172,7 +172,9 @@ final class SourceParser {
         if (token.isStructStart() && parser.streamReadContext().getNestingDepth() > maxDepth) {
             throw createError(id, "the source is nested deeper than [limits.max_nesting_depth] of " + maxDepth);
         }
-        if (mapping instanceof ObjectMapping object && object.nestedStructure() != null) {
+        if (document instanceof FieldSelector selector && isSkipped(mapping, selector)) {
+            parser.skipChildren();
+        } else if (mapping instanceof ObjectMapping object && object.nestedStructure() != null) {
             parseValue(object.nestedStructure(), null);
         } else if (mapping instanceof GeoPointMapping field && token.isStructStart()) {
             parsePoints(field);
@@ -205,6 +207,13 @@ final class SourceParser {
                 && token != JsonToken.VALUE_NULL) {
             writer.addUnindexedValue();
         }
+    }
+
+    /** The values of a {@code nested} object are needed only together with all others, unless a template may copy them. */
+    private boolean isSkipped(@Nullable Mapping mapping, FieldSelector selector) {
+        return mapping instanceof FieldMapping field
+                ? !selector.parsedFields().contains(field)
+                : mapping instanceof ObjectMapping object && object.nested() != null && !copiesNestedValues;
     }
 
     /** Consumes the value at the current token, and appends its fields to {@code target} instead of {@link #document}. */

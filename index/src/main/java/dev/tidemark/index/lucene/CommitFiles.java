@@ -34,7 +34,8 @@ import org.apache.lucene.util.StringHelper;
  * its deletions, which exist only in memory, are written beside them, as are the documents and updates that it has in memory.
  */
 final class CommitFiles {
-    private static final long NO_GENERATION = -1;
+    static final long NO_GENERATION = -1;
+
     private static final int VERIFICATION_BUFFER_BYTES = 64 << 10;
 
     /** Followed by a segment's name, the key of its update files in the commit's user data. */
@@ -132,8 +133,7 @@ final class CommitFiles {
         CodecUtil.checkFooter(input);
     }
 
-    private static SegmentCommitInfo writeDeletions(SegmentInfo info, LeafReader segment, Directory target)
-            throws IOException {
+    static SegmentCommitInfo writeDeletions(SegmentInfo info, LeafReader segment, Directory target) throws IOException {
         SegmentCommitInfo withoutDeletions = describeSegment(info, 0, NO_GENERATION);
         int deletedCount = segment.numDeletedDocs();
         if (deletedCount == 0) {
@@ -146,7 +146,7 @@ final class CommitFiles {
     }
 
     /** The writer uses neither soft deletes nor doc-values updates, so a segment has no other generations. */
-    private static SegmentCommitInfo describeSegment(SegmentInfo info, int deletedCount, long deletionGeneration) {
+    static SegmentCommitInfo describeSegment(SegmentInfo info, int deletedCount, long deletionGeneration) {
         return new SegmentCommitInfo(
                 info, deletedCount, 0, deletionGeneration, NO_GENERATION, NO_GENERATION, StringHelper.randomId());
     }

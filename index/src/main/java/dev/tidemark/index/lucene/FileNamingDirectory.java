@@ -31,6 +31,12 @@ final class FileNamingDirectory extends MMapDirectory {
         super(path, NoLockFactory.INSTANCE, MAX_MAPPING_BYTES);
     }
 
+    /** Unlike Lucene's implementation, it works after closing, which a snapshot of a commit outlives. */
+    @Override
+    public Path getDirectory() {
+        return directory;
+    }
+
     /** Lucene's implementation ignores a failure, after which a commit would count as durable. */
     @Override
     public void syncMetaData() throws IOException {

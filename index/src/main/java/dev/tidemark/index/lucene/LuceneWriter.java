@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.resources.WorkClass;
+import dev.tidemark.index.memory.DocumentIndexer;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.BackgroundTasks;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -387,8 +388,7 @@ final class LuceneWriter implements ShardWriter {
     }
 
     private void reportUnindexed(DocumentRecord.Put put, RuntimeException cause) {
-        String reason = cause instanceof ApiException rejection ? rejection.getReason() : cause.toString();
-        String error = "document [" + put.id() + "] cannot be indexed: " + reason;
+        String error = DocumentIndexer.describeFailure(put.id(), cause);
         if (unindexedDocumentError == null) {
             unindexedDocumentError = error;
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.merge.LengthCountingFields;
 import dev.tidemark.index.postings.MappedPostingsFormat;
 import dev.tidemark.index.search.cache.FieldLengthFile;
 import dev.tidemark.index.source.SourceFormat;
@@ -28,7 +29,7 @@ import org.apache.lucene.index.SegmentWriteState;
  * journal/write-cost.md.
  */
 final class MergeCodec extends Lucene104Codec {
-    /** A merge takes 5 bytes of heap per document. A larger one is left to Lucene, which takes about 1. */
+    /** A merge takes about 5 bytes of heap per document. A larger one is left to Lucene, which takes about 1. */
     private static final long MAX_MERGED_DOC_COUNT = 12_000_000;
 
     private static final PostingsFormat OLD_FORMAT = new MergingFormat(new Lucene104PostingsFormat(), true);
@@ -70,6 +71,11 @@ final class MergeCodec extends Lucene104Codec {
             return OLD_FORMAT;
         }
         return field.equals(StoredDocuments.ID_FIELD) ? ID_FORMAT : MAPPED_FORMAT;
+    }
+
+    /** Returns the format of {@link #getPostingsFormatForField} for a writer that stores the field lengths itself. */
+    PostingsFormat getPlainPostingsFormat(String field) {
+        return ((MergingFormat) getPostingsFormatForField(field)).delegate;
     }
 
     private static final class MergingFormat extends PostingsFormat {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.merge.LengthCountingFields;
 import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -4,12 +4,13 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.resources.HeapPressure;
 import dev.tidemark.core.resources.MemoryAccount;
 import dev.tidemark.core.resources.MemoryReservation;
+import dev.tidemark.index.build.BuildServices;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -41,7 +42,11 @@ final class OversizedBuffers {
 
     /** Returns the meter for further documents of {@code buffer}, which is normally flushed at {@code maxBufferBytes}. */
     Meter openMeter(ShardId shard, boolean yielding, BufferSegment buffer, long maxBufferBytes) {
-        return new Meter(shard, yielding, buffer, 2 * maxBufferBytes);
+        return openMeter(shard, yielding, buffer::getAllocatedBytes, maxBufferBytes);
+    }
+
+    Meter openMeter(ShardId shard, boolean yielding, LongSupplier bufferBytes, long maxBufferBytes) {
+        return new Meter(shard, yielding, bufferBytes, 2 * maxBufferBytes);
     }
 
     int getWaitingThreadCount() {
@@ -75,10 +80,10 @@ final class OversizedBuffers {
     }
 
     /** Receives the size of each allocation beforehand. One thread at a time uses it. */
-    final class Meter implements LongConsumer, AutoCloseable {
+    final class Meter implements BuildServices.HeapMeter {
         private final ShardId shard;
         private final boolean yielding;
-        private final BufferSegment buffer;
+        private final LongSupplier bufferBytes;
         private final long maxBytes;
         private long byteCount;
         private boolean holdsPermit;
@@ -86,17 +91,17 @@ final class OversizedBuffers {
         /** The most by which {@code byteCount} has exceeded {@code maxBytes} under the permit. */
         private long excessBytes;
 
-        private Meter(ShardId shard, boolean yielding, BufferSegment buffer, long maxBytes) {
+        private Meter(ShardId shard, boolean yielding, LongSupplier bufferBytes, long maxBytes) {
             this.shard = shard;
             this.yielding = yielding;
-            this.buffer = buffer;
+            this.bufferBytes = bufferBytes;
             this.maxBytes = maxBytes;
             beginDocument();
         }
 
         /** Forgets the fields of the previous document, which are garbage. */
         void beginDocument() {
-            byteCount = buffer.getAllocatedBytes();
+            byteCount = bufferBytes.getAsLong();
         }
 
         @Override
@@ -114,7 +119,7 @@ final class OversizedBuffers {
 
         /** Returns whether the caller must write the buffer to disk before it closes this meter. */
         boolean isBufferOversized() {
-            return buffer.getAllocatedBytes() > maxBytes;
+            return bufferBytes.getAsLong() > maxBytes;
         }
 
         @Override

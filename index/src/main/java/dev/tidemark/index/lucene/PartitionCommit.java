@@ -1,6 +1,8 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.index.build.BuildResult;
+import dev.tidemark.index.build.BuiltSegment;
+import dev.tidemark.index.build.SegmentTarget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,12 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
-import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +35,26 @@ final class PartitionCommit {
         OutdatedDocuments.markCommit(userData);
     }
 
-    String generateSegmentName() {
+    SegmentTarget createTarget() {
+        return new SegmentTarget(directory, path, generateSegmentName());
+    }
+
+    private String generateSegmentName() {
         return "_" + Long.toString(segments.counter++, Character.MAX_RADIX);
     }
 
-    /** The directory has the files of {@code segment}. {@code updateFileNames} are oldest first. */
-    void addSegment(SegmentCommitInfo segment, List<String> updateFileNames) {
+    /** If {@code segment} keeps the doc ids of {@code input}, it gets its deletions. */
+    void addBuiltSegment(@Nullable BuiltSegment segment, @Nullable LeafReader input) throws IOException {
+        if (segment != null) {
+            addSegment(
+                    input != null && segment.keepsDocIds()
+                            ? CommitFiles.writeDeletions(segment.info(), input, directory)
+                            : CommitFiles.describeSegment(segment.info(), 0, CommitFiles.NO_GENERATION),
+                    segment.updateFileNames());
+        }
+    }
+
+    private void addSegment(SegmentCommitInfo segment, List<String> updateFileNames) {
         segments.add(segment);
         CommitFiles.putUpdateFiles(userData, segment.info.name, updateFileNames);
     }
@@ -69,10 +85,7 @@ final class PartitionCommit {
                     .segmentInfoFormat()
                     .read(directory, name, segment.info.getId(), IOContext.READONCE);
             info.setCodec(segment.info.getCodec());
-            addSegment(
-                    new SegmentCommitInfo(
-                            info, segment.getDelCount(), 0, segment.getDelGen(), -1, -1, StringHelper.randomId()),
-                    updateFileNames);
+            addSegment(CommitFiles.describeSegment(info, segment.getDelCount(), segment.getDelGen()), updateFileNames);
         }
     }
 

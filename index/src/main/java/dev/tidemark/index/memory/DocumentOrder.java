@@ -41,7 +41,12 @@ final class DocumentOrder {
                 .sorted(comparator)
                 .mapToInt(Integer::intValue)
                 .toArray();
-        int[] readerDocIds = new int[reader.maxDoc()];
+        return createOrder(segmentDocIds, reader.maxDoc(), sort);
+    }
+
+    /** Returns the {@code segmentDocIds} among {@code maxDoc} documents, in that order. */
+    static DocumentOrder createOrder(int[] segmentDocIds, int maxDoc, Sort sort) {
+        int[] readerDocIds = new int[maxDoc];
         Arrays.fill(readerDocIds, -1);
         for (int docId = 0; docId < segmentDocIds.length; docId++) {
             readerDocIds[segmentDocIds[docId]] = docId;

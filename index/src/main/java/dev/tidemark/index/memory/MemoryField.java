@@ -23,6 +23,7 @@ final class MemoryField {
     private final ArrayAllocator allocator;
     private final Vocabularies vocabularies;
     private final @Nullable SpillFile spillFile;
+    private final boolean logsTokens;
     private final LongColumn norms;
     private final LongColumn points;
     private final AtomicReference<SortedPoints> sortedPoints = new AtomicReference<>(SortedPoints.EMPTY);
@@ -48,8 +49,14 @@ final class MemoryField {
     private DocValuesSkipIndexType skipIndexType = DocValuesSkipIndexType.NONE;
     private int dimensionCount;
 
-    /** With a {@code spillFile}, the field can only be flushed. */
-    MemoryField(String name, ArrayAllocator allocator, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
+    /** With {@code logsTokens}, the field can only be flushed. */
+    MemoryField(
+            String name,
+            ArrayAllocator allocator,
+            Vocabularies vocabularies,
+            @Nullable SpillFile spillFile,
+            boolean logsTokens) {
+        this.logsTokens = logsTokens;
         this.vocabularies = vocabularies;
         this.spillFile = spillFile;
         this.name = name;
@@ -84,7 +91,7 @@ final class MemoryField {
             omitsNorms = type.omitNorms();
             if (postings == null) {
                 boolean hasFrequencies = indexOptions != IndexOptions.DOCS;
-                postings = spillFile != null && hasFrequencies
+                postings = logsTokens && hasFrequencies
                         ? new TokenLog(
                                 allocator, vocabularies.getVocabulary(name).getTerms())
                         : new InvertedIndex(allocator, hasFrequencies);

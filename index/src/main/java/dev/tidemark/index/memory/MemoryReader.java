@@ -56,7 +56,16 @@ public final class MemoryReader extends LeafReader {
      * statistics still count the omitted documents, and that method computes its own.
      */
     public SortedDocuments sortForFlush(@Nullable Bits liveDocs, Sort sort) throws IOException {
-        DocumentOrder sortedOrder = DocumentOrder.createSortedOrder(this, liveDocs, sort);
+        return reorderDocuments(DocumentOrder.createSortedOrder(this, liveDocs, sort));
+    }
+
+    /** As {@link #sortForFlush}, for the ascending {@code docIds}. The postings of the result are {@link MemoryPostings}. */
+    public CodecReader selectForRun(int[] docIds) throws IOException {
+        return reorderDocuments(DocumentOrder.createOrder(docIds, maxDoc(), Sort.INDEXORDER))
+                .reader();
+    }
+
+    private SortedDocuments reorderDocuments(DocumentOrder sortedOrder) throws IOException {
         Map<String, MemoryField.View> sortedFields = new LinkedHashMap<>(fields);
         sortedFields.replaceAll((_, field) -> field.reorderColumns(sortedOrder));
         return new SortedDocuments(

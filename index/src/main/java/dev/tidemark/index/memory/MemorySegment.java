@@ -26,6 +26,7 @@ public final class MemorySegment {
     private final Vocabularies vocabularies;
     private final long initialVocabularyBytes;
     private final @Nullable SpillFile spillFile;
+    private final boolean logsTokens;
     private final ArrayAllocator allocator = new ArrayAllocator();
     private final Map<String, MemoryField> fields = new LinkedHashMap<>();
     private final List<MemoryField> documentFields = new ArrayList<>();
@@ -43,10 +44,21 @@ public final class MemorySegment {
      * support only one {@link MemoryReader#sortForFlush}, after the last document.
      */
     public MemorySegment(Analyzer analyzer, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
+        this(analyzer, vocabularies, spillFile, spillFile != null);
+    }
+
+    private MemorySegment(
+            Analyzer analyzer, Vocabularies vocabularies, @Nullable SpillFile spillFile, boolean logsTokens) {
+        this.logsTokens = logsTokens;
         this.analyzer = analyzer;
         this.vocabularies = vocabularies;
         this.spillFile = spillFile;
         initialVocabularyBytes = vocabularies.getAllocatedBytes();
+    }
+
+    /** Returns a segment that is cheaper to fill, whose readers support only one {@link MemoryReader#selectForRun}, after the last document. */
+    public static MemorySegment createRunBuffer(Analyzer analyzer, Vocabularies vocabularies) {
+        return new MemorySegment(analyzer, vocabularies, null, true);
     }
 
     public void setAnalyzer(Analyzer analyzer) {
@@ -70,7 +82,7 @@ public final class MemorySegment {
         try {
             for (IndexableField value : document) {
                 MemoryField field = fields.computeIfAbsent(
-                        value.name(), name -> new MemoryField(name, allocator, vocabularies, spillFile));
+                        value.name(), name -> new MemoryField(name, allocator, vocabularies, spillFile, logsTokens));
                 if (field.tryBeginDocument(docId)) {
                     documentFields.add(field);
                 }

@@ -39,7 +39,8 @@ final class MappedFieldsProducer extends FieldsProducer {
             for (int remainingCount = dictionary.readVInt(); remainingCount > 0; remainingCount--) {
                 FieldHeader header = FieldHeader.readHeader(dictionary);
                 FieldInfo field = state.fieldInfos.fieldInfo(header.fieldNumber());
-                if (header.termCount() > 0) {
+                // A rebuild may have dropped the field, and linked these files for the others.
+                if (field != null && header.termCount() > 0) {
                     TermDictionary terms = new TermDictionary(dictionaryFile, dictionaryName, header, checksumSeed);
                     termsByField.put(field.name, new MappedTerms(files, terms, header, field.getIndexOptions()));
                 }

@@ -1,11 +1,15 @@
 package dev.tidemark.index.source;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.codecs.DocValuesConsumer;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.DocValuesProducer;
+import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.util.IOSupplier;
 
 /**
  * One binary field that every document has. A large segment encodes each value with a {@link TokenTable}; a small one is soon
@@ -37,6 +41,20 @@ public final class SourceFormat extends DocValuesFormat {
     @Override
     public DocValuesConsumer fieldsConsumer(SegmentWriteState state) {
         return new SourceWriter(state, selector);
+    }
+
+    /**
+     * Writes a segment whose document {@code d} has the value of document {@code inputDocIds(d)} of the input {@code inputIndexes(d)}.
+     * A value whose input has the selected table is not decoded. {@code maxDocs} has the size of each input.
+     */
+    public void copyValues(
+            SegmentWriteState state,
+            List<IOSupplier<BinaryDocValues>> inputs,
+            int[] maxDocs,
+            IntUnaryOperator inputIndexes,
+            IntUnaryOperator inputDocIds)
+            throws IOException {
+        new SourceWriter(state, selector).copyValues(inputs, maxDocs, inputIndexes, inputDocIds);
     }
 
     @Override

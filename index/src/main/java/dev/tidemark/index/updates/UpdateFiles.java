@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.Directory;
@@ -13,6 +15,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.StringHelper;
@@ -102,7 +105,7 @@ public final class UpdateFiles {
                         .takeWhile(UpdateTable::isOnHeap)
                         .toList();
                 fileName = generateFileName();
-                writeFile(target, fileName, TableMerge.createCompaction(run, liveDocs));
+                writeFile(target, fileName, TableMerge.createCompaction(run, liveDocs)::writeTable);
                 tableIndex += run.size();
             } else {
                 tableIndex++;
@@ -112,10 +115,22 @@ public final class UpdateFiles {
         return fileNames;
     }
 
+    /** Writes the entries that {@code entries} passes to its visitor, whose doc values are of {@code fieldNames}. Returns the file's name. */
+    public static String writeUpdates(Directory target, Set<String> fieldNames, IOConsumer<UpdateTable.Visitor> entries)
+            throws IOException {
+        String fileName = generateFileName();
+        writeFile(target, fileName, output -> {
+            TableWriter writer = new TableWriter(output, new TreeSet<>(fieldNames));
+            entries.accept(writer::writeUpdate);
+            return writer.finishTable();
+        });
+        return fileName;
+    }
+
     UpdateTable createFile(TableMerge merge) throws IOException {
         String fileName = generateFileName();
         try {
-            TableIndex index = writeFile(directory, fileName, merge);
+            TableIndex index = writeFile(directory, fileName, merge::writeTable);
             return openFile(fileName, _ -> index);
         } catch (IOException | RuntimeException | InternalError e) {
             IOUtils.deleteFilesIgnoringExceptions(directory, fileName);
@@ -123,10 +138,11 @@ public final class UpdateFiles {
         }
     }
 
-    private static TableIndex writeFile(Directory target, String fileName, TableMerge merge) throws IOException {
+    private static TableIndex writeFile(Directory target, String fileName, UpdateTable.Content content)
+            throws IOException {
         try (IndexOutput output = target.createOutput(fileName, IOContext.DEFAULT)) {
             CodecUtil.writeIndexHeader(output, FORMAT_NAME, FORMAT_VERSION, parseFileId(fileName), "");
-            TableIndex index = merge.writeTable(output);
+            TableIndex index = content.writeTable(output);
             CodecUtil.writeFooter(output);
             return index;
         }

@@ -21,7 +21,7 @@ public final class UpdateTables implements SegmentUpdates {
     private final Set<String> fieldNames;
 
     /** Reads the entries of documents in any order. Not thread-safe. */
-    final class Lookup {
+    public final class Lookup {
         private final TableCursor[] cursors = new TableCursor[tables.size()];
 
         Lookup() {
@@ -37,8 +37,7 @@ public final class UpdateTables implements SegmentUpdates {
             return tableIndex;
         }
 
-        @Nullable
-        IndexedUpdate findUpdate(int docId) throws IOException {
+        public @Nullable IndexedUpdate findUpdate(int docId) throws IOException {
             int tableIndex = seekDocument(docId);
             return tableIndex < 0 ? null : cursors[tableIndex].readUpdate();
         }
@@ -58,6 +57,10 @@ public final class UpdateTables implements SegmentUpdates {
     /** Returns null if there is no table, as a {@code SegmentState} expects. */
     public @Nullable SegmentUpdates findUpdates() {
         return tables.isEmpty() ? null : this;
+    }
+
+    public Lookup openLookup() {
+        return new Lookup();
     }
 
     /** Returns the tables, oldest first. */

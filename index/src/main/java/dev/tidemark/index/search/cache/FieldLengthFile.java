@@ -40,7 +40,7 @@ public final class FieldLengthFile implements Closeable {
         return List.of(state.directory.listAll()).contains(getFileName(state.segmentInfo));
     }
 
-    public void writeField(String fieldName, int[] lengths) throws IOException {
+    public synchronized void writeField(String fieldName, int[] lengths) throws IOException {
         output.writeString(fieldName);
         for (int length : lengths) {
             output.writeVInt(length);

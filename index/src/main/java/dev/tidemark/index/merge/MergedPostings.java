@@ -1,4 +1,4 @@
-package dev.tidemark.index.lucene;
+package dev.tidemark.index.merge;
 
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;

@@ -1,4 +1,4 @@
-package dev.tidemark.index.lucene;
+package dev.tidemark.index.merge;
 
 import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Counts each document's tokens in the text fields while the postings writer reads them, which it does once, and one
  * field after another.
  */
-final class LengthCountingFields extends FilterLeafReader.FilterFields {
+public final class LengthCountingFields extends FilterLeafReader.FilterFields {
     /** A field with fewer postings per document is counted faster than its lengths would be read. */
     private static final double MIN_POSTINGS_PER_DOCUMENT = 0.1;
 
@@ -27,12 +27,13 @@ final class LengthCountingFields extends FilterLeafReader.FilterFields {
     private long postingCount;
 
     /** Lengths that need not be counted. */
-    interface KnownLengths {
+    public interface KnownLengths {
         /** Fills the zeroed {@code lengths} by doc id, or leaves them unchanged and returns false. */
         boolean tryCopyLengths(String fieldName, int[] lengths) throws IOException;
     }
 
-    LengthCountingFields(Fields fields, SegmentWriteState state, FieldLengthFile file, KnownLengths knownLengths) {
+    public LengthCountingFields(
+            Fields fields, SegmentWriteState state, FieldLengthFile file, KnownLengths knownLengths) {
         super(fields);
         this.knownLengths = knownLengths;
         this.state = state;
@@ -63,7 +64,7 @@ final class LengthCountingFields extends FilterLeafReader.FilterFields {
     }
 
     /** Must follow the last field. */
-    void finishField() throws IOException {
+    public void finishField() throws IOException {
         if (postingCount > MIN_POSTINGS_PER_DOCUMENT * lengths.length) {
             file.writeField(fieldName, lengths);
         }

@@ -1,4 +1,4 @@
-package dev.tidemark.index.lucene;
+package dev.tidemark.index.merge;
 
 import dev.tidemark.index.memory.TermSorter;
 import dev.tidemark.index.postings.MappedPostings;
@@ -24,7 +24,7 @@ final class MergeInput {
     private static final int BATCH_POSITION_COUNT = 4096;
 
     private final TermsEnum terms;
-    private final int[] newDocIds;
+    private final DocIdMap docIdMap;
     private final boolean hasFrequencies;
     private final boolean hasPositions;
     private @Nullable BytesRef term;
@@ -39,11 +39,11 @@ final class MergeInput {
     private int batchDocCount;
     private int docIndex;
 
-    MergeInput(Terms field, int[] newDocIds) throws IOException {
+    MergeInput(Terms field, DocIdMap docIdMap) throws IOException {
         terms = field.iterator();
         hasFrequencies = field.hasFreqs();
         hasPositions = field.hasPositions();
-        this.newDocIds = newDocIds;
+        this.docIdMap = docIdMap;
     }
 
     void advanceTerm() throws IOException {
@@ -129,17 +129,17 @@ final class MergeInput {
     }
 
     private void mapBatch(int docCount) {
-        for (int index = 0; index < docCount; index++) {
-            docIds[index] = newDocIds[docIds[index]];
-        }
         int liveCount = 0;
         for (int index = 0; index < docCount; index++) {
             int docId = docIds[index];
             docIds[liveCount] = docId;
             frequencies[liveCount] = frequencies[index];
             positionStarts[liveCount] = positionStarts[index];
-            // Adds 1 unless the doc id is -1, without a branch, which deletions would make unpredictable.
-            liveCount += ~docId >>> 31;
+            // A branch would be unpredictable.
+            liveCount += docIdMap.getSelectionBit(docId);
+        }
+        for (int index = 0; index < liveCount; index++) {
+            docIds[index] = docIdMap.getNewDocId(docIds[index]);
         }
         batchDocCount = liveCount;
         docIndex = 0;

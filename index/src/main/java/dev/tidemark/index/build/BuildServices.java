@@ -1,0 +1,29 @@
+package dev.tidemark.index.build;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.apache.lucene.codecs.DocValuesFormat;
+import org.apache.lucene.codecs.PostingsFormat;
+
+/** What a build needs from its node. Thread-safe. */
+public interface BuildServices {
+    /** Receives the size of each allocation for one document beforehand, and may block. */
+    interface HeapMeter extends LongConsumer, AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Returns the executor of the build's further threads, which starts each task at once. */
+    Executor getExecutor();
+
+    /** Returns the meter for the next document of a buffer that is written to disk at {@link #getMaxBufferBytes}. */
+    HeapMeter openMeter(LongSupplier bufferBytes);
+
+    /** Returns the size at which a thread writes its buffer. Writing takes twice as much again, and so may its vocabularies. */
+    long getMaxBufferBytes();
+
+    PostingsFormat getPostingsFormat(String fieldName);
+
+    DocValuesFormat getDocValuesFormat(String fieldName);
+}
