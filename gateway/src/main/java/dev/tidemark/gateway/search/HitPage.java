@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -22,28 +23,48 @@ final class HitPage {
     private static final Comparator<Hit> KEY_ORDER = (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
     private final List<NodeResponse<ShardSearchResponse>> nodes;
-    private final List<Hit> hits;
+    private final List<Hit> hits = new ArrayList<>();
     private final List<byte[]> jsons = new ArrayList<>();
+    private boolean hitsExact = true;
     private long hitCount;
     private boolean hitCountExact = true;
     private float maxScore = Float.NaN;
 
     HitPage(List<NodeResponse<ShardSearchResponse>> nodes, int from, int size) {
         this.nodes = nodes;
-        List<Hit> candidates = new ArrayList<>();
+        PriorityQueue<Hit> nextHits = new PriorityQueue<>(nodes.size() + 1, KEY_ORDER);
         for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
             ShardSearchResponse response = nodes.get(nodeIndex).response();
             hitCount += response.hitCount();
             hitCountExact &= response.hitCountExact();
             maxScore = Float.isNaN(maxScore) || response.maxScore() > maxScore ? response.maxScore() : maxScore;
-            for (int hitIndex = 0; hitIndex < response.hitKeys().size(); hitIndex++) {
-                candidates.add(new Hit(nodeIndex, hitIndex, response.hitKeys().get(hitIndex)));
+            addHit(nextHits, nodeIndex, 0);
+        }
+        for (int rank = 0; rank < from + size && !nextHits.isEmpty(); rank++) {
+            Hit hit = nextHits.remove();
+            if (rank >= from) {
+                hits.add(hit);
+                jsons.add(nodes.get(hit.nodeIndex()).response().hitJsons().get(hit.hitIndex()));
+            }
+            if (rank + 1 < from + size) {
+                addHit(nextHits, hit.nodeIndex(), hit.hitIndex() + 1);
             }
         }
-        candidates.sort(KEY_ORDER);
-        hits = candidates.subList(Math.min(from, candidates.size()), Math.min(from + size, candidates.size()));
-        hits.forEach(hit ->
-                jsons.add(nodes.get(hit.nodeIndex()).response().hitJsons().get(hit.hitIndex())));
+    }
+
+    /** Adds a node's hit that the page may need next, if the node has sent it. */
+    private void addHit(PriorityQueue<Hit> nextHits, int nodeIndex, int hitIndex) {
+        ShardSearchResponse response = nodes.get(nodeIndex).response();
+        if (hitIndex < response.hitKeys().size()) {
+            nextHits.add(new Hit(nodeIndex, hitIndex, response.hitKeys().get(hitIndex)));
+        } else {
+            hitsExact &= !response.hitsTruncated();
+        }
+    }
+
+    /** Returns false if a hit that a node has not collected could be on this page, or before it. */
+    boolean hasExactHits() {
+        return hitsExact;
     }
 
     long getHitCount() {

@@ -175,13 +175,14 @@ final class SearchOperation {
                 exhaustive,
                 pendingMappingFilter,
                 true,
+                true,
                 null);
     }
 
     private CompletableFuture<ResponseWriter> mergeResponses(
             List<ReadSession.NodeResponse<ShardSearchResponse>> responses, boolean exhaustive) {
         HitPage page = new HitPage(responses, definition.from(), definition.size());
-        if (!page.isHitCountExact() && page.getHitCount() <= definition.hitCountLimit()) {
+        if (!page.hasExactHits() || (!page.isHitCountExact() && page.getHitCount() <= definition.hitCountLimit())) {
             return repeatSearch(exhaustive);
         }
         if (definition.aggregations().isEmpty()) {

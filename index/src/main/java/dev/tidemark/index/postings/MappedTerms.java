@@ -1,6 +1,7 @@
 package dev.tidemark.index.postings;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Terms;
@@ -67,6 +68,13 @@ public final class MappedTerms extends Terms {
         }
         prefetcher.loadLines();
         return lists;
+    }
+
+    /** Looks all {@code terms} up in this field. */
+    public @Nullable MappedPostings[] findPostings(BytesRef[] terms) throws IOException {
+        MappedTerms[] fields = new MappedTerms[terms.length];
+        Arrays.fill(fields, this);
+        return findPostings(fields, terms);
     }
 
     /**

@@ -70,16 +70,17 @@ final class HitSearch {
     }
 
     /**
-     * Returns the indexes of the segments, those with the best keys first, so that the threshold rises early. Segments whose
-     * best keys are unknown or nearly equal keep their order.
+     * Returns the indexes of the segments, those with the best keys first, or else the largest, so that the threshold rises
+     * and the count completes early. Segments whose best keys are unknown or nearly equal keep their order.
      */
     private int[] orderSegments() {
         long indexMask = PackedInts.maxValue(PackedInts.bitsRequired(segments.size()));
         long[] ranks = new long[segments.size()];
         for (int i = 0; i < ranks.length; i++) {
             Segment segment = segments.get(i);
-            long bestKey =
-                    selector.followsIndexSort() ? segment.callRead(() -> selector.findBestKey(segment.data())) : 0;
+            long bestKey = selector.followsIndexSort()
+                    ? segment.callRead(() -> selector.findBestKey(segment.data()))
+                    : (long) segment.data().getMaxDoc() << Integer.SIZE;
             ranks[i] = (~bestKey & ~indexMask) | i;
         }
         Arrays.sort(ranks);

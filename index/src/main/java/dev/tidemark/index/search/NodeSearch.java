@@ -5,6 +5,7 @@ import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.execution.QueryAnalysis;
 import dev.tidemark.index.search.execution.QueryPlanner;
 import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.sort.HitOrder;
@@ -33,6 +34,9 @@ final class NodeSearch {
     /** The same for the hits that are sent at once. The gateway fetches any other; see journal/read-path.md. */
     private static final double FETCH_MARGIN = 1.6;
 
+    /** Covers the skew of the distribution at small shares, since a node that collects too few hits makes all search again. */
+    private static final int SPARE_HIT_COUNT = 3;
+
     /** A node sends no hit at once if it expects this many to be unused, which cost as much as a call that fetches. */
     private static final int MAX_UNUSED_HIT_COUNT = 10;
 
@@ -54,6 +58,7 @@ final class NodeSearch {
     /** The ratio of the index's documents that are in these shards. */
     private final double share;
 
+    private final QueryAnalysis analysis = new QueryAnalysis();
     private final IdentityHashMap<CachedShard, QueryPlanner> planners = new IdentityHashMap<>(4);
 
     NodeSearch(
@@ -112,7 +117,7 @@ final class NodeSearch {
     private ShardSearchResponse fetchHits(ShardSearchRequest.Fetch fetch) {
         HitOrder order = parsed.order();
         List<byte[]> jsons = renderHits(HitAddresses.resolveHits(fetch, order, segments), order);
-        return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
+        return new ShardSearchResponse(0, false, Float.NaN, false, fetch.hitKeys(), jsons, new byte[0], List.of());
     }
 
     private ShardSearchResponse executeQueries(Query query, @Nullable Query postFilter, HitOrder order) {
@@ -131,7 +136,8 @@ final class NodeSearch {
         for (Segment segment : segments) {
             docCount += segment.data().getMaxDoc();
         }
-        int capacity = search.size() == 0 ? 0 : (int) Math.min(search.from() + search.size(), docCount + 1);
+        int hitLimit = computeHitLimit();
+        int capacity = (int) Math.min(hitLimit, docCount + 1);
         boolean rescored = !search.rescores().isEmpty();
         TopHitsCollector hits = new TopHitsCollector(
                 order,
@@ -159,6 +165,7 @@ final class NodeSearch {
                 pass != null && counted ? pass.getMatchCount() : hits.getHitCount(),
                 counted || !hits.isCountComplete(),
                 rescored && !candidates.isEmpty() ? candidates.getFirst().score() : hits.getMaxScore(),
+                candidates.size() == hitLimit && hitLimit > 0 && hitLimit < search.from() + search.size(),
                 keys,
                 renderHits(candidates, order),
                 HitAddresses.encodeAddresses(share == 1 ? List.of() : candidates),
@@ -173,10 +180,25 @@ final class NodeSearch {
                 i += segments.get(i).data().getShard().getSegments().size()) {
             if (segments.get(i).data().getShard().equals(shard)) {
                 LiveSearcher searcher = new VectorSearcher(segments.get(i).view(), shard, deadline::throwIfExpired);
-                planners.put(shard, new QueryPlanner(searcher));
+                planners.put(shard, new QueryPlanner(searcher, analysis));
             }
         }
         return Objects.requireNonNull(planners.get(shard));
+    }
+
+    /**
+     * Returns how many hits this node collects: its share of the page with a margin, if that at least halves them. Scores are
+     * not spread evenly, because a shard's statistics shift all of its scores alike. See journal/search-fan-out.md.
+     */
+    private int computeHitLimit() {
+        int pageEnd = search.size() == 0 ? 0 : search.from() + search.size();
+        if (!request.acceptsTruncatedHits()
+                || parsed.order().needsScores()
+                || !search.rescores().isEmpty()) {
+            return pageEnd;
+        }
+        long limit = estimateShare(pageEnd, SHARE_MARGIN) + SPARE_HIT_COUNT;
+        return 2 * limit <= pageEnd ? (int) limit : pageEnd;
     }
 
     private long computeHitCountLimit() {

@@ -30,7 +30,7 @@ class ResponseCacheTest {
 
     private ShardSearchResponse getResponse(ShardSearchRequest request, long... readerIds) {
         ShardSearchResponse response = new ShardSearchResponse(
-                1, true, 1, List.of(new byte[8]), List.of(new byte[hitByteCount]), new byte[0], List.of());
+                1, true, 1, false, List.of(new byte[8]), List.of(new byte[hitByteCount]), new byte[0], List.of());
         return cache.getResponse(request, layout, readerIds, () -> new ResponseCache.Result(response, dependsOnTime));
     }
 
@@ -53,12 +53,13 @@ class ResponseCacheTest {
         assertThat(repeatSearch(BODY))
                 .isNotSameAs(getResponse(
                         new ShardSearchRequest(
-                                0, 0, "items", List.of(), request.body(), 0, false, pendingFilter, true, null),
+                                0, 0, "items", List.of(), request.body(), 0, false, pendingFilter, true, true, null),
                         1,
                         2));
         assertThat(repeatSearch(BODY))
                 .isNotSameAs(getResponse(
-                        new ShardSearchRequest(0, 0, "items", List.of(), request.body(), 0, false, null, false, null),
+                        new ShardSearchRequest(
+                                0, 0, "items", List.of(), request.body(), 0, false, null, false, true, null),
                         1,
                         2));
         assertThat(repeatSearch(BODY))

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param searchId identifies the search, together with its sender, in a {@link SearchCancellation}
  * @param body the JSON of a {@link SearchDefinition}
  * @param nowMillis the value of {@code now} in date math, the same on all nodes
- * @param exhaustive false lets the node omit hit contents, counts and buckets that the merged response is unlikely to
+ * @param exhaustive false lets the node omit hits, their contents, counts and buckets that the merged response is unlikely to
  *     need. The gateway detects when it does need them, and fetches the hits, or repeats the search with true.
  * @param pendingMappingFilter see {@link SourceFilter}; a node of release 0.3.0 ignores it
  * @param allowsLargeHistogramKeys false while a gateway may run release 0.3.0, which misreads the key of a bucket 2^62 intervals from the offset
+ * @param acceptsTruncatedHits false from a gateway of release 0.5.0, which ignores {@link ShardSearchResponse#hitsTruncated}
  * @param fetch if present, the node returns only these hits of its earlier response, and does not search again
  */
 public record ShardSearchRequest(
@@ -29,6 +30,7 @@ public record ShardSearchRequest(
         boolean exhaustive,
         @Nullable SourceFilter pendingMappingFilter,
         boolean allowsLargeHistogramKeys,
+        boolean acceptsTruncatedHits,
         @Nullable Fetch fetch)
         implements Request<ShardSearchResponse> {
     /** The status of the {@code ApiException} with which an index node declines a read at a tick that it lacks. */
@@ -45,7 +47,7 @@ public record ShardSearchRequest(
             byte[] body,
             long nowMillis,
             boolean exhaustive) {
-        this(searchId, watermark, indexName, shards, body, nowMillis, exhaustive, null, true, null);
+        this(searchId, watermark, indexName, shards, body, nowMillis, exhaustive, null, true, true, null);
     }
 
     public ShardSearchRequest withFetch(Fetch newFetch) {
@@ -59,6 +61,7 @@ public record ShardSearchRequest(
                 true,
                 pendingMappingFilter,
                 allowsLargeHistogramKeys,
+                acceptsTruncatedHits,
                 newFetch);
     }
 
@@ -78,6 +81,7 @@ public record ShardSearchRequest(
                         exhaustive,
                         pendingMappingFilter,
                         allowsLargeHistogramKeys,
+                        acceptsTruncatedHits,
                         fetch));
     }
 

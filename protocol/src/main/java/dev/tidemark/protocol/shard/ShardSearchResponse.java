@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param hitCountExact false if {@code hitCount} is a lower bound
  * @param maxScore NaN if there is none
+ * @param hitsTruncated whether the node has collected fewer than {@code from + size} hits, and may have more after the last key
  * @param hitKeys of the best {@code from + size} hits, in order. A key is unique, and its unsigned byte order is the order of the hits.
  * @param hitJsons for each key, the element of the response's {@code hits} array; empty if the node omitted it
  * @param hitAddresses the {@link HitAddresses} of all hits; may be empty if none is omitted
@@ -16,6 +17,7 @@ public record ShardSearchResponse(
         long hitCount,
         boolean hitCountExact,
         float maxScore,
+        boolean hitsTruncated,
         List<byte[]> hitKeys,
         List<byte[]> hitJsons,
         byte[] hitAddresses,

@@ -6,6 +6,7 @@ import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.paths.PathHandle;
 import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.paths.PathVersion;
+import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.segment.Difference;
 import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.segment.SegmentState;
@@ -18,6 +19,7 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,6 +158,14 @@ public final class CachedSegment {
             pathHandle = handle;
         }
         return handle;
+    }
+
+    /** Returns the ordinal of a keyword in the doc values, or a negative number if they lack it. {@code postings} are its mapped ones, if any. */
+    public long findOrdinal(String fieldName, BytesRef term, @Nullable MappedPostings postings) throws IOException {
+        if (!shard.getField(fieldName).sharesOrdinals(this)) {
+            return DocValues.getSortedSet(reader, fieldName).lookupTerm(term);
+        }
+        return postings == null ? -1 : postings.getOrdinal();
     }
 
     /** Returns the values of {@link StoredDocuments#SOURCE_FIELD}, at any position. */

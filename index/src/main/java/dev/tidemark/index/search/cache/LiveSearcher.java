@@ -46,6 +46,7 @@ public class LiveSearcher extends ShardSearcher {
         }
     };
 
+    private static final int TERMS_PER_DEADLINE_CHECK = 16;
     private static final int MAX_RETAINED_COUNTED_TERM_COUNT = 256;
 
     private final CachedShard shard;
@@ -71,7 +72,9 @@ public class LiveSearcher extends ShardSearcher {
     public ShardTerm findTerm(Term term) throws IOException {
         ShardTerm result = terms.get(term);
         if (result == null) {
-            deadlineCheck.run();
+            if (terms.size() % TERMS_PER_DEADLINE_CHECK == TERMS_PER_DEADLINE_CHECK - 1) {
+                deadlineCheck.run();
+            }
             result = new ShardTerm(shard, term, pendingTerms);
             pendingTerms.add(result);
             terms.put(term, result);

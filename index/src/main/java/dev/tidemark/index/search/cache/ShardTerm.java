@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -97,11 +96,7 @@ public final class ShardTerm {
 
     /** Returns the term's ordinal in the doc values of its keyword field, or a negative number if they lack it. */
     public long findOrdinal(CachedSegment segment) throws IOException {
-        if (!field.sharesOrdinals(segment)) {
-            return DocValues.getSortedSet(segment.getReader(), term.field()).lookupTerm(term.bytes());
-        }
-        MappedPostings postings = findMappedPostings(segment);
-        return postings == null ? -1 : postings.getOrdinal();
+        return segment.findOrdinal(term.field(), term.bytes(), findMappedPostings(segment));
     }
 
     /** Opens a cursor in {@code segment}, which has the term. */

@@ -3,10 +3,12 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.index.paths.FieldCodec;
 import dev.tidemark.index.paths.PathKey;
 import dev.tidemark.index.paths.PathVersion;
+import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.rows.GroupedCopy;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.ShardTerm;
+import dev.tidemark.index.search.cache.TermSet;
 import dev.tidemark.mapping.NumericMapping;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,11 +18,6 @@ import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Any of a few terms of a keyword or boolean field, without scores. Frequent terms are matched by their codes in the packed rows. */
@@ -30,14 +27,14 @@ final class KeywordPlan extends Plan {
 
     private final LiveSearcher searcher;
     private final String fieldName;
-    private final List<BytesRef> terms;
+    private final TermSet terms;
     private final boolean isBoolean;
     private final Plan postings;
 
     /** Filled on first use. */
     private final List<ShardTerm> shardTerms = new ArrayList<>();
 
-    private KeywordPlan(LiveSearcher searcher, FieldInfo field, List<BytesRef> terms, Plan postings) {
+    private KeywordPlan(LiveSearcher searcher, FieldInfo field, TermSet terms, Plan postings) {
         super(postings.constantScore);
         this.searcher = searcher;
         fieldName = field.name;
@@ -46,26 +43,13 @@ final class KeywordPlan extends Plan {
         this.postings = postings;
     }
 
-    /** Returns a plan with the matches and the constant score of {@code postings}, which is the plan of {@code query}. */
-    static Plan wrapPlan(LiveSearcher searcher, Query query, Plan postings) throws IOException {
-        if (query instanceof TermQuery term) {
-            return wrapPlan(
-                    searcher, term.getTerm().field(), List.of(term.getTerm().bytes()), postings);
-        }
-        if (!(query instanceof TermInSetQuery set) || set.getTermsCount() > RowCondition.MAX_RANGE_COUNT) {
+    /** Returns a plan with the matches and the constant score of {@code postings}, which is the plan of {@code terms}. */
+    static Plan wrapPlan(LiveSearcher searcher, TermSet terms, Plan postings) {
+        if (terms.getTermCount() > RowCondition.MAX_RANGE_COUNT) {
             return postings;
         }
-        List<BytesRef> terms = new ArrayList<>();
-        BytesRefIterator iterator = set.getBytesRefIterator();
-        for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
-            terms.add(BytesRef.deepCopyOf(term));
-        }
-        return wrapPlan(searcher, set.getField(), terms, postings);
-    }
-
-    private static Plan wrapPlan(LiveSearcher searcher, String fieldName, List<BytesRef> terms, Plan postings) {
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
-            FieldInfo field = leaf.reader().getFieldInfos().fieldInfo(fieldName);
+            FieldInfo field = leaf.reader().getFieldInfos().fieldInfo(terms.getFieldName());
             if (field != null) {
                 DocValuesType type = field.getDocValuesType();
                 return type == DocValuesType.SORTED_SET || type == DocValuesType.SORTED_NUMERIC
@@ -109,14 +93,23 @@ final class KeywordPlan extends Plan {
                 List.of(RowCondition.createSet(codec.getField(), codes)),
                 (double) docFreq / segment.getMaxDoc(),
                 List.of(
-                        new RowSource.Index(docFreq, terms.size(), () -> postings.openMatcher(range, leadCost, 0)),
+                        new RowSource.Index(
+                                docFreq, terms.getTermCount(), () -> postings.openMatcher(range, leadCost, 0)),
                         createCopySource(paths, codes, docFreq)));
         return new RowMatcher(workspace, segment, paths.getRows(), List.of(clause));
     }
 
     private long sumDocFreqs(CachedSegment segment) throws IOException {
-        while (shardTerms.size() < terms.size()) {
-            shardTerms.add(searcher.findTerm(new Term(fieldName, terms.get(shardTerms.size()))));
+        @Nullable MappedPostings[] lists = findSegmentPostings(segment);
+        if (lists != null) {
+            long sum = 0;
+            for (MappedPostings list : lists) {
+                sum += list == null ? 0 : list.getDocFreq();
+            }
+            return sum;
+        }
+        while (shardTerms.size() < terms.getTermCount()) {
+            shardTerms.add(searcher.findTerm(new Term(fieldName, terms.getTerm(shardTerms.size()))));
         }
         long sum = 0;
         for (ShardTerm term : shardTerms) {
@@ -125,15 +118,22 @@ final class KeywordPlan extends Plan {
         return sum;
     }
 
+    private @Nullable MappedPostings @Nullable [] findSegmentPostings(CachedSegment segment) throws IOException {
+        return TermSetPlan.isLookedUpByShard(terms) ? null : terms.findPostings(segment);
+    }
+
     /** The codes ascend, as the terms do. */
     private long[] listCodes(CachedSegment segment, FieldCodec codec) throws IOException {
-        long[] codes = new long[terms.size()];
+        long[] codes = new long[terms.getTermCount()];
         int count = 0;
+        @Nullable MappedPostings[] lists = findSegmentPostings(segment);
         for (int i = 0; i < codes.length; i++) {
-            if (shardTerms.get(i).getDocFreq(segment) > 0) {
+            if (lists == null ? shardTerms.get(i).getDocFreq(segment) > 0 : lists[i] != null) {
                 long value = isBoolean
-                        ? NumericMapping.decodeBooleanTerm(terms.get(i))
-                        : shardTerms.get(i).findOrdinal(segment);
+                        ? NumericMapping.decodeBooleanTerm(terms.getTerm(i))
+                        : lists == null
+                                ? shardTerms.get(i).findOrdinal(segment)
+                                : segment.findOrdinal(fieldName, terms.getTerm(i), lists[i]);
                 if (value >= codec.getMinimum() && value <= codec.getMaximum()) {
                     codes[count++] = codec.encodeValue(value);
                 }

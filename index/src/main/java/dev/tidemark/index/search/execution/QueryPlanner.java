@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.cache.TermSet;
 import dev.tidemark.query.dsl.ColumnQuery;
 import dev.tidemark.query.dsl.CrossFieldTerms;
 import dev.tidemark.query.dsl.DeferredRewriteQuery;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryPlanner {
     private final LiveSearcher searcher;
+    private final QueryAnalysis analysis;
 
     /** {@code boost} matters also where no score is {@code needed}, since a {@code min_score} applies to boosted scores. */
     private record Scoring(float boost, boolean needed) {
@@ -52,11 +54,17 @@ public final class QueryPlanner {
     }
 
     public QueryPlanner(LiveSearcher searcher) {
+        this(searcher, new QueryAnalysis());
+    }
+
+    /** The planners of one search share {@code analysis}. */
+    public QueryPlanner(LiveSearcher searcher, QueryAnalysis analysis) {
         this.searcher = searcher;
+        this.analysis = analysis;
     }
 
     public Plan createPlan(Query query, boolean scored) throws IOException {
-        return compileQuery(RewriteCheck.needsRewrite(query) ? searcher.rewrite(query) : query, new Scoring(1, scored));
+        return compileQuery(analysis.needsRewrite(query) ? searcher.rewrite(query) : query, new Scoring(1, scored));
     }
 
     private Plan compileQuery(Query query, Scoring scoring) throws IOException {
@@ -66,7 +74,11 @@ public final class QueryPlanner {
             case TermQuery term ->
                 scored
                         ? createScoredTerm(term.getTerm(), () -> scoring.boost() * searcher.computeIdf(term.getTerm()))
-                        : KeywordPlan.wrapPlan(searcher, term, new TermPlan(searcher.findTerm(term.getTerm()), null));
+                        : KeywordPlan.wrapPlan(
+                                searcher,
+                                new TermSet(
+                                        term.getTerm().field(), term.getTerm().bytes()),
+                                new TermPlan(searcher.findTerm(term.getTerm()), null));
             case BoostQuery boosted ->
                 compileQuery(
                         boosted.getQuery(), new Scoring(checkWeight(boosted.getBoost() * scoring.boost()), scored));
@@ -94,12 +106,9 @@ public final class QueryPlanner {
             case MultiPhraseQuery phrase -> {
                 List<Plan> positions = new ArrayList<>();
                 for (Term[] terms : phrase.getTermArrays()) {
-                    positions.add(new TermSetPlan(
-                            searcher,
-                            new TermInSetQuery(
-                                    terms[0].field(),
-                                    Stream.of(terms).map(Term::bytes).toList()),
-                            0));
+                    TermInSetQuery position = new TermInSetQuery(
+                            terms[0].field(), Stream.of(terms).map(Term::bytes).toList());
+                    positions.add(new TermSetPlan(searcher, position, TermSet.decodeTerms(position), 0));
                 }
                 yield createLucenePlan(query, positions, scoring);
             }
@@ -115,7 +124,9 @@ public final class QueryPlanner {
     }
 
     private Plan compileTermSet(MultiTermQuery query, float score) throws IOException {
-        return KeywordPlan.wrapPlan(searcher, query, new TermSetPlan(searcher, query, score));
+        TermSet terms = analysis.findTerms(query);
+        Plan postings = new TermSetPlan(searcher, query, terms, score);
+        return terms == null ? postings : KeywordPlan.wrapPlan(searcher, terms, postings);
     }
 
     static boolean isTermSet(MultiTermQuery query) {

@@ -6,9 +6,9 @@ import dev.tidemark.index.postings.MappedTermsEnum;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.ShardTerm;
+import dev.tidemark.index.search.cache.TermSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -21,10 +21,8 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefIterator;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
@@ -35,17 +33,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class TermSetPlan extends Plan {
     private static final int MAX_SEPARATE_TERM_COUNT = 16;
-    private static final int MAX_LOOKUP_COUNT = 4096;
 
     /** Each term of a list up to this length is looked up in all segments at once; a longer list segment by segment. */
-    private static final int MAX_SHARD_TERM_COUNT = 32;
+    private static final int MAX_SHARD_TERM_COUNT = 3;
 
     private final LiveSearcher searcher;
 
     private final MultiTermQuery query;
 
-    /** Empty unless the terms are a list that is short enough to be looked up one by one. */
-    private final List<BytesRef> terms = new ArrayList<>();
+    /** Null unless the terms are a list that is short enough to be looked up one by one. */
+    private final @Nullable TermSet terms;
 
     private final List<ShardTerm> shardTerms = new ArrayList<>();
 
@@ -53,16 +50,15 @@ final class TermSetPlan extends Plan {
     private @Nullable CachedSegment currentSegment;
     private final List<Supplier<Matcher>> clauses = new ArrayList<>();
 
-    TermSetPlan(LiveSearcher searcher, MultiTermQuery query, float score) throws IOException {
+    TermSetPlan(LiveSearcher searcher, MultiTermQuery query, @Nullable TermSet terms, float score) {
         super(score);
         this.searcher = searcher;
         this.query = query;
-        if (query instanceof TermInSetQuery set && set.getTermsCount() <= MAX_LOOKUP_COUNT) {
-            BytesRefIterator iterator = set.getBytesRefIterator();
-            for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
-                terms.add(BytesRef.deepCopyOf(term));
-            }
-        }
+        this.terms = terms;
+    }
+
+    static boolean isLookedUpByShard(TermSet terms) {
+        return terms.getTermCount() <= MAX_SHARD_TERM_COUNT;
     }
 
     @Override
@@ -88,8 +84,8 @@ final class TermSetPlan extends Plan {
         workspace.maybeCheckDeadline();
         clauses.clear();
         DocSetMatcher.Builder rareTerms = new DocSetMatcher.Builder(workspace, segment.getMaxDoc());
-        if (!terms.isEmpty() && terms.size() <= MAX_SHARD_TERM_COUNT) {
-            findShardTerms(segment, rareTerms);
+        if (terms != null && isLookedUpByShard(terms)) {
+            findShardTerms(terms, segment, rareTerms);
         } else {
             findSegmentTerms(segment, rareTerms);
         }
@@ -99,9 +95,10 @@ final class TermSetPlan extends Plan {
         }
     }
 
-    private void findShardTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
-        while (shardTerms.size() < terms.size()) {
-            shardTerms.add(searcher.findTerm(new Term(query.getField(), terms.get(shardTerms.size()))));
+    private void findShardTerms(TermSet terms, CachedSegment segment, DocSetMatcher.Builder rareTerms)
+            throws IOException {
+        while (shardTerms.size() < terms.getTermCount()) {
+            shardTerms.add(searcher.findTerm(new Term(query.getField(), terms.getTerm(shardTerms.size()))));
         }
         for (ShardTerm term : shardTerms) {
             int docFreq = term.getDocFreq(segment);
@@ -118,16 +115,15 @@ final class TermSetPlan extends Plan {
     }
 
     private void findSegmentTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
-        MappedTerms field = segment.getReader().terms(query.getField()) instanceof MappedTerms mapped ? mapped : null;
-        if (field != null && !terms.isEmpty()) {
-            MappedTerms[] fields = new MappedTerms[terms.size()];
-            Arrays.fill(fields, field);
-            for (MappedPostings postings : MappedTerms.findPostings(fields, terms.toArray(BytesRef[]::new))) {
+        @Nullable MappedPostings[] lists = terms == null ? null : terms.findPostings(segment);
+        if (lists != null) {
+            for (MappedPostings postings : lists) {
                 if (postings != null) {
                     addMappedTerm(segment, postings, rareTerms);
                 }
             }
-        } else if (field == null || !tryFindMappedRange(segment, field, rareTerms)) {
+        } else if (!(segment.getReader().terms(query.getField()) instanceof MappedTerms field)
+                || !tryFindMappedRange(segment, field, rareTerms)) {
             findLuceneTerms(segment, rareTerms);
         }
     }
@@ -169,11 +165,11 @@ final class TermSetPlan extends Plan {
         if (dictionary == null) {
             return;
         }
-        TermsEnum position = terms.isEmpty() ? query.getTermsEnum(dictionary) : dictionary.iterator();
+        TermsEnum position = terms == null ? query.getTermsEnum(dictionary) : dictionary.iterator();
         PostingsEnum reused = null;
-        for (int i = 0; terms.isEmpty() ? position.next() != null : i < terms.size(); i++) {
+        for (int i = 0; terms == null ? position.next() != null : i < terms.getTermCount(); i++) {
             workspace.maybeCheckDeadline();
-            if (!terms.isEmpty() && !position.seekExact(terms.get(i))) {
+            if (terms != null && !position.seekExact(terms.getTerm(i))) {
                 continue;
             }
             if (!isSeparate(position.docFreq(), segment)) {
@@ -196,7 +192,7 @@ final class TermSetPlan extends Plan {
     }
 
     private boolean isSeparate(int docFreq, CachedSegment segment) {
-        boolean shortList = !terms.isEmpty() && terms.size() <= MAX_SEPARATE_TERM_COUNT;
+        boolean shortList = terms != null && terms.getTermCount() <= MAX_SEPARATE_TERM_COUNT;
         return clauses.size() < MAX_SEPARATE_TERM_COUNT && docFreq > 8 + (shortList ? 0 : segment.getMaxDoc() / 256);
     }
 }

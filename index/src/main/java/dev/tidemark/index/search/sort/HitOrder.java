@@ -104,7 +104,7 @@ public final class HitOrder {
                 && !(readsUpdateSeqNo && segment.getState().hasUpdates(StoredDocuments.UPDATE_SEQ_NO_FIELD));
     }
 
-    boolean needsScores() {
+    public boolean needsScores() {
         return scoreIndex >= 0;
     }
 
