@@ -21,7 +21,7 @@ class ApiRegressionIT {
                 "api-regression",
                 LocalClusterSpec.builder()
                         .regionCount(1)
-                        .enableSecurity()
+                        .enableSecurity().javaOptions("-Dio.netty.leakDetection.level=simple", "-Dio.netty.leakDetection.samplingInterval=1")
                         .setting("timer_scale", "5")
                         .setting("raft.election_timeout", "2s"));
         admin = cluster.getTarget(HOME);

@@ -181,7 +181,7 @@ final class TestCluster implements AutoCloseable {
         return firstRelay;
     }
 
-    /** Stops the cluster and deletes its data. Fails if a node has crashed at any time. */
+    /** Stops the cluster and deletes its data. Fails if a node has crashed at any time, or has reported a leaked buffer. */
     @Override
     public void close() throws IOException {
         client.close();
@@ -190,8 +190,8 @@ final class TestCluster implements AutoCloseable {
         IOUtils.rm(processes.getDirectory().resolve("data"));
         for (String node : processes.getEndpoints().nodes().keySet()) {
             assertThat(Files.readAllLines(processes.getLogFile(node)))
-                    .as("crashes in %s", processes.getLogFile(node))
-                    .filteredOn(line -> line.contains("uncaught exception") || line.contains("OutOfMemoryError"))
+                    .as("crashes and leaks in %s", processes.getLogFile(node))
+                    .filteredOn(line -> line.contains("uncaught exception") || line.contains("OutOfMemoryError") || line.contains("LEAK:"))
                     .isEmpty();
         }
     }
