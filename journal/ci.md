@@ -79,3 +79,27 @@ once on an idle machine. It now demands that each item is either complete or ref
 
 Two whole runs then passed in 25 minutes each, both beside a long simulation at low priority. That misses the goal of 20, and no run on an idle machine has been timed.
 The tests that limit latency take about five minutes on two forks, and `rig`'s unit tests wait for every other module's.
+
+## Modules that waited for each other
+2027-01-10. The run of 0.5.0 took 1,470 s on an idle machine with 32 cores, and 2,072 s where CI runs it. No test, limit or seed changed for the following.
+
+| change | why |
+| --- | --- |
+| After one build, eight Maven processes run the unit tests at once, with the profile `prebuilt`. | One build tests a module only after its dependencies: `core`, `mapping`, `query`, `channel`, then `home`, `index` and `gateway` on two threads, then `rig`, then `cli`. The stage now lasts as long as its slowest part. |
+| The simulations run at a lower priority than the other unit tests. | They use no real clock. Their seeds used to compete on every core with the benchmark's and the emulator's tests. |
+| The scripts' lint and the installation of OpenSearch run beside the build. | They took 14 and 15 s before it. |
+| The tests on real processes wait for the lint, the models and the previous release's build. | Nothing ensured that those had ended before the tests that limit latency. |
+| The other classes on real processes start in the order of `.ci/test-durations.csv`, and keep the order of their methods. | Reverse alphabetical order started `BackupIT`, which had grown to five restores, second to last. |
+| Six of the twelve scripts became cases of `ApiRegressionIT` ([ports](replaced-scripts.md#ports-to-one-cluster)). | The others now run in one round on 32 cores. |
+
+The durations in that file began as estimates from reading the classes. After a whole run, `cli/.surefire-functional` has measured ones in the same format.
+A dry run of JUnit showed that the eight processes together find all 384 test classes, and showed the order of classes and methods.
+
+Considered and left:
+- **Only the first compiler for the nodes of the tests.** It would save the most, but the product runs with both.
+- **The scripts beside the unit tests.** That stage has no idle cores.
+- **A class archive for the nodes.** Not tried.
+
+## Leaked buffers
+Netty now tracks every buffer in the unit tests, and in the nodes of `ApiRegressionIT`. The level is `simple` with a sampling interval of 1, which records only the allocation; `paranoid` records every access.
+`BufferLeakExtension` forces a collection after each class. It found no leak in 0.5.0.

@@ -21,7 +21,9 @@ class ApiRegressionIT {
                 "api-regression",
                 LocalClusterSpec.builder()
                         .regionCount(1)
-                        .enableSecurity().javaOptions("-Dio.netty.leakDetection.level=simple", "-Dio.netty.leakDetection.samplingInterval=1")
+                        .enableSecurity()
+                        .javaOptions(
+                                "-Dio.netty.leakDetection.level=simple", "-Dio.netty.leakDetection.samplingInterval=1")
                         .setting("timer_scale", "5")
                         .setting("raft.election_timeout", "2s"));
         admin = cluster.getTarget(HOME);

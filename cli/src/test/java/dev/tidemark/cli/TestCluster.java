@@ -191,7 +191,9 @@ final class TestCluster implements AutoCloseable {
         for (String node : processes.getEndpoints().nodes().keySet()) {
             assertThat(Files.readAllLines(processes.getLogFile(node)))
                     .as("crashes and leaks in %s", processes.getLogFile(node))
-                    .filteredOn(line -> line.contains("uncaught exception") || line.contains("OutOfMemoryError") || line.contains("LEAK:"))
+                    .filteredOn(line -> line.contains("uncaught exception")
+                            || line.contains("OutOfMemoryError")
+                            || line.contains("LEAK:"))
                     .isEmpty();
         }
     }
