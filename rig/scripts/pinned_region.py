@@ -205,10 +205,10 @@ def clone_file(source: str, target: str) -> None:
 
 
 class CpuSampler:
-    """Reads the CPU time of the index nodes' threads. It misses what a thread uses after its last sample."""
+    """Reads the CPU time of the threads of one role's nodes. It misses what a thread uses after its last sample."""
 
-    def __init__(self, processes: Processes) -> None:
-        self.process_ids = [process.pid for name, process in processes.items() if name.startswith("index-")]
+    def __init__(self, processes: Processes, role: str = "index") -> None:
+        self.process_ids = [process.pid for name, process in processes.items() if name.startswith(role + "-")]
         self.ticks_by_thread: dict[Path, int] = {}
 
     def sample_cpu_seconds(self) -> dict[str, float]:
@@ -265,6 +265,21 @@ def print_report(options: argparse.Namespace, samples: dict[float, dict[str, flo
     print_resources(options, "event", dict(measured[options.event_at : options.event_at + int(event_seconds) + 1]))
 
 
+def print_search_cost(
+    options: argparse.Namespace, index_seconds: list[dict[str, float]], gateway_seconds: list[dict[str, float]]
+) -> None:
+    """Each list has the samples of the measured seconds. The gateways' time includes the writes, but not the compilers."""
+    search_count = options.search_rate * len(index_seconds)
+    search_seconds = options.index_nodes * sum(sample.get("search", 0) for sample in index_seconds)
+    total_gateway_seconds = options.gateways * sum(
+        seconds for sample in gateway_seconds for name, seconds in sample.items() if "Compiler" not in name
+    )
+    print(
+        f"per scheduled search: {1e6 * search_seconds / search_count:.0f} us in search threads,",
+        f"{1e6 * total_gateway_seconds / search_count:.0f} us in gateways",
+    )
+
+
 def run_scenario(options: argparse.Namespace) -> int:
     shutil.copytree(options.template, options.dir / "data", copy_function=clone_file)
     arguments = ["--skip-load", "--compare-ratio", 0.01, "--check-ratio", 0.01, "--csv", "series.csv"]
@@ -277,15 +292,17 @@ def run_scenario(options: argparse.Namespace) -> int:
     pause_second = options.warm_up + options.event_at + (10 if options.scenario == "paused-copy" else 0)
     signals = {pause_second: signal.SIGSTOP, pause_second + options.pause: signal.SIGCONT}
     samples: dict[float, dict[str, float]] = {}
+    gateway_samples: list[dict[str, float]] = []
     try:
         with run_cluster(options) as processes:
             bench = processes["bench"] = start_bench(options, arguments)
             while bench.poll() is None and "warming up" not in (options.dir / "bench.log").read_text():
                 time.sleep(0.05)
-            sampler, start_time = CpuSampler(processes), time.time()
+            sampler, gateway_sampler, start_time = CpuSampler(processes), CpuSampler(processes, "gateway"), time.time()
             while bench.poll() is None and (second := len(samples) + 1) <= options.warm_up + options.duration:
                 time.sleep(max(0.0, start_time + second - time.time()))
                 samples[start_time + second] = sampler.sample_cpu_seconds()
+                gateway_samples.append(gateway_sampler.sample_cpu_seconds())
                 if second == options.warm_up - PINNED_WARM_UP_SECONDS:
                     pin_processes(options, processes)
                 if options.scenario in PAUSED_NODES and second in signals:
@@ -299,6 +316,8 @@ def run_scenario(options: argparse.Namespace) -> int:
         shutil.rmtree(options.dir / "data")
     (options.dir / "cpu.json").write_text(json.dumps(samples))
     print_report(options, samples)
+    if options.search_rate > 0 and len(samples) > options.warm_up:
+        print_search_cost(options, list(samples.values())[options.warm_up :], gateway_samples[options.warm_up :])
     return exit_code
 
 
