@@ -4,6 +4,7 @@ import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.postings.MappedTerms;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.BytesRef;
@@ -43,6 +44,14 @@ public final class TermSet {
 
     public BytesRef getTerm(int index) {
         return terms[index];
+    }
+
+    /** Returns the terms from {@code fromIndex}, up to {@code maxCount} of them. */
+    public TermSet sliceTerms(int fromIndex, int maxCount) {
+        return fromIndex == 0 && maxCount >= terms.length
+                ? this
+                : new TermSet(
+                        fieldName, Arrays.copyOfRange(terms, fromIndex, Math.min(terms.length, fromIndex + maxCount)));
     }
 
     /** Returns the postings by term index, or null if {@code segment} has no mapped terms of the field. */

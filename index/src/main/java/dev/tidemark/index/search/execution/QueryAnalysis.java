@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of planning that depends on no shard, computed once for all shards of a search. Not thread-safe. */
 public final class QueryAnalysis {
-    /** A longer list is intersected with the term dictionary. */
-    private static final int MAX_LOOKUP_COUNT = 4096;
-
     private final IdentityHashMap<Query, TermSet> termSets = new IdentityHashMap<>(4);
 
     // The last result of needsRewrite, and its argument.
@@ -28,10 +25,10 @@ public final class QueryAnalysis {
         return needsRewrite;
     }
 
-    /** Returns null unless {@code query} is a list of terms that are looked up one by one. */
+    /** Returns null unless {@code query} is a list of terms. */
     @Nullable
     TermSet findTerms(MultiTermQuery query) throws IOException {
-        if (!(query instanceof TermInSetQuery set) || set.getTermsCount() > MAX_LOOKUP_COUNT) {
+        if (!(query instanceof TermInSetQuery set)) {
             return null;
         }
         TermSet terms = termSets.get(set);

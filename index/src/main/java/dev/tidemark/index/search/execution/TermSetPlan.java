@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class TermSetPlan extends Plan {
     private static final int MAX_SEPARATE_TERM_COUNT = 16;
 
+    /** The cache lines of this many lookups stay in the first-level cache. */
+    private static final int LOOKUPS_PER_BATCH = 128;
+
     /** Each term of a list up to this length is looked up in all segments at once; a longer list segment by segment. */
     private static final int MAX_SHARD_TERM_COUNT = 3;
 
@@ -41,7 +44,7 @@ final class TermSetPlan extends Plan {
 
     private final MultiTermQuery query;
 
-    /** Null unless the terms are a list that is short enough to be looked up one by one. */
+    /** Null unless the terms are a list. */
     private final @Nullable TermSet terms;
 
     private final List<ShardTerm> shardTerms = new ArrayList<>();
@@ -115,21 +118,32 @@ final class TermSetPlan extends Plan {
     }
 
     private void findSegmentTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
-        @Nullable MappedPostings[] lists = terms == null ? null : terms.findPostings(segment);
-        if (lists != null) {
+        if (terms == null ? !tryFindMappedRange(segment, rareTerms) : !tryFindMappedTerms(terms, segment, rareTerms)) {
+            findLuceneTerms(segment, rareTerms);
+        }
+    }
+
+    private boolean tryFindMappedTerms(TermSet terms, CachedSegment segment, DocSetMatcher.Builder rareTerms)
+            throws IOException {
+        for (int start = 0; start < terms.getTermCount(); start += LOOKUPS_PER_BATCH) {
+            workspace.maybeCheckDeadline();
+            @Nullable MappedPostings[] lists = terms.sliceTerms(start, LOOKUPS_PER_BATCH).findPostings(segment);
+            if (lists == null) {
+                return false;
+            }
             for (MappedPostings postings : lists) {
                 if (postings != null) {
                     addMappedTerm(segment, postings, rareTerms);
                 }
             }
-        } else if (!(segment.getReader().terms(query.getField()) instanceof MappedTerms field)
-                || !tryFindMappedRange(segment, field, rareTerms)) {
-            findLuceneTerms(segment, rareTerms);
         }
+        return true;
     }
 
-    private boolean tryFindMappedRange(CachedSegment segment, MappedTerms field, DocSetMatcher.Builder rareTerms)
-            throws IOException {
+    private boolean tryFindMappedRange(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
+        if (!(segment.getReader().terms(query.getField()) instanceof MappedTerms field)) {
+            return false;
+        }
         BytesRef first;
         Predicate<BytesRef> precedesEnd;
         if (query instanceof PrefixQuery prefix) {
