@@ -49,10 +49,11 @@ public final class MappedTerms extends Terms {
             }
         }
         prefetcher.loadLines();
+        long[] entryOffsets = new long[fields.length];
         for (int i = 0; i < fields.length; i++) {
             MappedTerms field = fields[i];
             if (field != null) {
-                field.dictionary.prefetchEntry(hashes[i], prefetcher);
+                entryOffsets[i] = field.dictionary.prefetchEntry(hashes[i], prefetcher);
             }
         }
         prefetcher.loadLines();
@@ -60,7 +61,7 @@ public final class MappedTerms extends Terms {
         TermDictionary.Entry entry = new TermDictionary.Entry();
         for (int i = 0; i < fields.length; i++) {
             MappedTerms field = fields[i];
-            if (field != null && field.dictionary.findEntry(terms[i], hashes[i], entry)) {
+            if (field != null && field.dictionary.findEntry(terms[i], hashes[i], entryOffsets[i], entry)) {
                 MappedPostings list = field.openPostings(entry);
                 list.prefetchStart(prefetcher);
                 lists[i] = list;

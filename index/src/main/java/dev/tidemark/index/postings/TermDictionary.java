@@ -30,13 +30,15 @@ final class TermDictionary {
     static final class Entry {
         final BytesRef term = new BytesRef();
         int ordinal = -1;
-        private int headerOffset;
+
+        /** Positioned at the header, until that is read. */
+        private final ByteArrayDataInput input = new ByteArrayDataInput();
+
         private @Nullable TermHeader header;
 
         TermHeader getHeader() throws IOException {
             if (header == null) {
-                header = TermHeader.readHeader(
-                        new ByteArrayDataInput(term.bytes, headerOffset, term.bytes.length - headerOffset));
+                header = TermHeader.readHeader(input);
             }
             return header;
         }
@@ -58,8 +60,8 @@ final class TermDictionary {
         prefetcher.addRange(file, getBucketOffset(hash), 1);
     }
 
-    /** Adds the entry, if any, that {@link #findEntry} will probably read for {@code hash}. */
-    void prefetchEntry(int hash, Prefetcher prefetcher) {
+    /** Adds the entry that {@code hash} probably has, and returns its unverified offset, or 0 if its first bucket names none. */
+    long prefetchEntry(int hash, Prefetcher prefetcher) {
         long bucketOffset = getBucketOffset(hash);
         long result = 0;
         for (int index = 0; index < FieldHeader.SLOTS_PER_BUCKET; index++) {
@@ -70,6 +72,7 @@ final class TermDictionary {
         if (result != 0) {
             prefetchEntryAt(result, prefetcher);
         }
+        return result;
     }
 
     /** {@code offset} is not verified. */
@@ -77,6 +80,14 @@ final class TermDictionary {
         long start = Math.min(offset, field.bucketsOffset());
         long lineStart = start & -Prefetcher.CACHE_LINE_BYTES;
         prefetcher.addRange(file, lineStart, start - lineStart + TYPICAL_ENTRY_BYTES);
+    }
+
+    /**
+     * As {@link #findEntry(BytesRef, int, Entry)}, with a result of {@link #prefetchEntry}. An entry has its own checksum, so
+     * only the absence of a term needs that of a bucket.
+     */
+    boolean findEntry(BytesRef term, int hash, long likelyOffset, Entry entry) throws IOException {
+        return (likelyOffset != 0 && readEntryAt(likelyOffset, entry).bytesEquals(term)) || findEntry(term, hash, entry);
     }
 
     /** Reads the entry of {@code term} into {@code entry}, or returns false and leaves it undefined. */
@@ -214,12 +225,12 @@ final class TermDictionary {
         if (checksum != memory.get(MappedFile.INT_LAYOUT, offset)) {
             throw new CorruptIndexException("checksum mismatch in the entry at offset " + offset, fileName);
         }
-        ByteArrayDataInput input = new ByteArrayDataInput(term.bytes);
+        ByteArrayDataInput input = entry.input;
+        input.reset(term.bytes);
         term.length = input.readVInt();
         term.offset = input.getPosition();
         input.skipBytes(term.length);
         entry.ordinal = input.readVInt();
-        entry.headerOffset = input.getPosition();
         entry.header = null;
         return term;
     }
