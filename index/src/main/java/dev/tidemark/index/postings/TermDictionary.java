@@ -87,7 +87,8 @@ final class TermDictionary {
      * only the absence of a term needs that of a bucket.
      */
     boolean findEntry(BytesRef term, int hash, long likelyOffset, Entry entry) throws IOException {
-        return (likelyOffset != 0 && readEntryAt(likelyOffset, entry).bytesEquals(term)) || findEntry(term, hash, entry);
+        return (likelyOffset != 0 && readEntryAt(likelyOffset, entry).bytesEquals(term))
+                || findEntry(term, hash, entry);
     }
 
     /** Reads the entry of {@code term} into {@code entry}, or returns false and leaves it undefined. */

@@ -127,7 +127,8 @@ final class TermSetPlan extends Plan {
             throws IOException {
         for (int start = 0; start < terms.getTermCount(); start += LOOKUPS_PER_BATCH) {
             workspace.maybeCheckDeadline();
-            @Nullable MappedPostings[] lists = terms.sliceTerms(start, LOOKUPS_PER_BATCH).findPostings(segment);
+            @Nullable
+            MappedPostings[] lists = terms.sliceTerms(start, LOOKUPS_PER_BATCH).findPostings(segment);
             if (lists == null) {
                 return false;
             }
