@@ -1,4 +1,6 @@
 package dev.tidemark.index.build;
+import org.apache.lucene.index.IndexWriter;
+import java.util.Map;
 
 import java.util.List;
 import org.apache.lucene.index.SegmentInfo;
@@ -8,4 +10,11 @@ import org.apache.lucene.index.SegmentInfo;
  *
  * @param keepsDocIds whether it has the doc ids of its one input, deleted documents included. Otherwise none is deleted.
  */
-public record BuiltSegment(SegmentInfo info, List<String> updateFileNames, boolean keepsDocIds) {}
+public record BuiltSegment(SegmentInfo info, List<String> updateFileNames, boolean keepsDocIds) {
+    static final Map<String, String> DIAGNOSTICS = Map.of(IndexWriter.SOURCE, "build");
+
+    /** Returns false for the result of a flush or a merge. */
+    public static boolean isBuilt(SegmentInfo segment) {
+        return segment.getDiagnostics().equals(DIAGNOSTICS);
+    }
+}

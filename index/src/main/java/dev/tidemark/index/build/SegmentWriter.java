@@ -79,7 +79,7 @@ final class SegmentWriter {
                 false,
                 false,
                 CODEC,
-                Map.of("source", "build"),
+                BuiltSegment.DIAGNOSTICS,
                 id,
                 Map.of(),
                 sort);

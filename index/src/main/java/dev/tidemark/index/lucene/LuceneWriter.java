@@ -1,4 +1,5 @@
 package dev.tidemark.index.lucene;
+import dev.tidemark.index.build.BuiltSegment;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
@@ -132,7 +133,9 @@ final class LuceneWriter implements ShardWriter {
                 node.getDiskBudget(),
                 MEMORY_BYTES,
                 node.getMappingBudget()::requiresCompoundFiles,
-                segment -> oldFormatSegmentNames.contains(segment.info.name) && node.writesNewFormats());
+                segment -> oldFormatSegmentNames.contains(segment.info.name) && node.writesNewFormats(),
+// Such a merge would delay the cutover, and need the disk space that the previous generation still has.
+segment -> BuiltSegment.isBuilt(segment.info) && node.isBackground(shard));
         services = new Services(new UpdateFiles(directory, this::registerUpdateFile));
         diskSegments = new DiskSegments(services);
         IndexWriterConfig config = WriterConfigs.createConfig(

@@ -27,6 +27,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     private long bytesPerDocument = 1 << 20;
     private long memoryBytes = 4L << 30;
     private boolean needsUpgrade;
+private boolean isExempt;
     private int searchCount;
     private final Set<SegmentCommitInfo> mergingSegments = new HashSet<>();
 
@@ -36,6 +37,13 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         segmentCount = 3;
         assertThat(listMergeMegabytes(4_500, true)).isEmpty();
         assertThat(listMergeMegabytes(2_500, true)).isNotEmpty();
+    }
+
+    @Test
+    void leavesExemptSegmentsAlone() throws IOException {
+        assertThat(listMergeMegabytes(20_000, false)).isNotEmpty();
+        isExempt = true;
+        assertThat(listMergeMegabytes(20_000, false)).isEmpty();
     }
 
     @Test
@@ -135,7 +143,8 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
                 new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30),
                 memoryBytes,
                 () -> false,
-                _ -> needsUpgrade);
+                _ -> needsUpgrade,
+_ -> isExempt);
 
         policy.setBackfilling(backfilling);
         policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
