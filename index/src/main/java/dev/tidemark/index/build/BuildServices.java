@@ -1,10 +1,14 @@
 package dev.tidemark.index.build;
 
+import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.PostingsFormat;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.packed.PackedInts;
 
 /** What a build needs from its node. Thread-safe. */
 public interface BuildServices {
@@ -22,6 +26,9 @@ public interface BuildServices {
 
     /** Returns the size at which a thread writes its buffer. Writing takes twice as much again, and so may its vocabularies. */
     long getMaxBufferBytes();
+
+    /** Returns the field lengths that an old segment has stored, if its files can be opened again. */
+    Map<String, PackedInts.Reader> readLengths(LeafReader segment) throws IOException;
 
     PostingsFormat getPostingsFormat(String fieldName);
 

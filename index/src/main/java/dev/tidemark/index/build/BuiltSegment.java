@@ -1,8 +1,8 @@
 package dev.tidemark.index.build;
-import org.apache.lucene.index.IndexWriter;
-import java.util.Map;
 
 import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.SegmentInfo;
 
 /**

@@ -1,12 +1,10 @@
 package dev.tidemark.index.build;
 
-import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.lucene.codecs.perfield.PerFieldDocValuesFormat;
 import org.apache.lucene.codecs.perfield.PerFieldPostingsFormat;
@@ -16,16 +14,12 @@ import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
 
 /** The files of an old segment, some of which a new segment with the same id and doc ids shares as hard links. */
 record LinkedFiles(SegmentInfo info, Path path) {
-    /** Returns null unless each file of {@code segment}, which is in {@code directory}, is by itself and in a format that is still written. */
-    static @Nullable LinkedFiles openSegment(LeafReader segment, Directory directory, Path path, BuildServices services)
-            throws IOException {
+    /** Returns null unless each file of {@code segment}, which is in {@code path}, is by itself and in a format that is still written. */
+    static @Nullable LinkedFiles openSegment(LeafReader segment, Path path, BuildServices services) {
         SegmentInfo info = ((SegmentReader) FilterLeafReader.unwrap(segment)).getSegmentInfo().info;
         if (info.getUseCompoundFile() || !info.getCodec().getName().equals(SegmentWriter.CODEC.getName())) {
             return null;
@@ -42,14 +36,7 @@ record LinkedFiles(SegmentInfo info, Path path) {
                 return null;
             }
         }
-        // The directory of a snapshot that was opened from a commit is closed.
-        return new LinkedFiles(
-                SegmentWriter.CODEC.segmentInfoFormat().read(directory, info.name, info.getId(), IOContext.READONCE),
-                path);
-    }
-
-    Map<String, PackedInts.Reader> readLengths() throws IOException {
-        return FieldLengthFile.readFields(info);
+        return new LinkedFiles(info, path);
     }
 
     /** Links the files whose names, without the segment's, pass {@code filter}. Returns their new names. */

@@ -7,21 +7,17 @@ import dev.tidemark.index.search.cache.FieldLengthFile;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.IndexOptions;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.index.Terms;
-import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the postings of a new segment to their formats, in one group of fields per thread, and stores the field lengths. */
@@ -40,8 +36,11 @@ final class PostingsWriter {
     private final SegmentWriteState state;
     private final FieldLengthFile lengthFile;
     private final BuildContext context;
+    private final BuiltLengths knownLengths;
 
-    PostingsWriter(SegmentFields fields, SegmentWriteState state, FieldLengthFile lengthFile, BuildContext context) {
+    PostingsWriter(SegmentFields fields, SegmentWriteState state, FieldLengthFile lengthFile, BuildContext context)
+            throws IOException {
+        knownLengths = new BuiltLengths(fields, context.getServices());
         this.fields = fields;
         this.state = state;
         this.lengthFile = lengthFile;
@@ -64,14 +63,14 @@ final class PostingsWriter {
             String suffix = suffixes.assignFiles(FileSuffixes.Kind.POSTINGS, format.getName(), group);
             tasks.add(() -> writeGroup(format, suffix, group));
         }
-        tasks.add(this::copyLinkedLengths);
+        tasks.add(() -> knownLengths.copyLinkedLengths(lengthFile));
         return tasks;
     }
 
     private List<List<FieldInfo>> divideFields(List<FieldInfo> writtenFields) throws IOException {
         List<SizedField> sizedFields = new ArrayList<>();
         for (FieldInfo field : writtenFields) {
-            sizedFields.add(new SizedField(field, countOccurrences(field.name)));
+            sizedFields.add(new SizedField(field, fields.countOccurrences(field.name)));
         }
         sizedFields.sort(Comparator.comparingLong(SizedField::occurrenceCount).reversed());
         List<Group> groups = new ArrayList<>();
@@ -84,21 +83,6 @@ final class PostingsWriter {
             smallest.occurrenceCount += field.occurrenceCount() + 1;
         }
         return new ArrayList<>(groups.stream().map(group -> group.fields).toList());
-    }
-
-    private long countOccurrences(String fieldName) throws IOException {
-        if (fields.isReindexed(fieldName)) {
-            return fields.getRuns().stream()
-                    .mapToLong(run -> run.getPostings().countOccurrences(fieldName))
-                    .sum();
-        }
-        double occurrenceCount = 0;
-        double inputDocCount = 0;
-        for (LeafReader input : fields.getDocuments().getInputs()) {
-            occurrenceCount += Terms.getTerms(input, fieldName).getSumTotalTermFreq();
-            inputDocCount += input.maxDoc();
-        }
-        return (long) (occurrenceCount / inputDocCount * state.segmentInfo.maxDoc());
     }
 
     private void writeGroup(PostingsFormat format, String suffix, List<FieldInfo> group) throws IOException {
@@ -120,8 +104,7 @@ final class PostingsWriter {
             }
         };
         try (FieldsConsumer consumer = format.fieldsConsumer(new SegmentWriteState(state, suffix))) {
-            LengthCountingFields countingFields =
-                    new LengthCountingFields(postings, state, lengthFile, (_, _) -> false);
+            LengthCountingFields countingFields = new LengthCountingFields(postings, state, lengthFile, knownLengths);
             consumer.write(countingFields, new ColumnWriter(state, fields::getSelection).createNormsProducer());
             countingFields.finishField();
         }
@@ -138,20 +121,5 @@ final class PostingsWriter {
                     ? new IdRangeTerms(terms, documents.getRange())
                     : terms;
         });
-    }
-
-    private void copyLinkedLengths() throws IOException {
-        LinkedFiles linkedFiles = fields.findLinkedFiles();
-        if (linkedFiles == null) {
-            return;
-        }
-        int[] lengths = new int[state.segmentInfo.maxDoc()];
-        for (Map.Entry<String, PackedInts.Reader> stored :
-                linkedFiles.readLengths().entrySet()) {
-            if (!fields.isReindexed(stored.getKey())) {
-                Arrays.setAll(lengths, docId -> (int) stored.getValue().get(docId));
-                lengthFile.writeField(stored.getKey(), lengths);
-            }
-        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.build;
 
+import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.MemorySegment;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.FilterLeafReader;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.SegmentInfo;
@@ -78,7 +78,7 @@ final class Run extends FilterLeafReader {
 
     /** Writes the documents {@code docIds} of {@code buffer} to files that start with {@code name}. The caller closes the result. */
     static Run writeRun(MemorySegment buffer, int[] docIds, Directory directory, String name) throws IOException {
-        LeafReader documents = buffer.openReader().selectForRun(docIds);
+        MemoryReader documents = buffer.openReader().selectForRun(docIds);
         FieldInfos fieldInfos = documents.getFieldInfos();
         SegmentInfo info =
                 SegmentWriter.createSegmentInfo(directory, name, docIds.length, StringHelper.randomId(), null);

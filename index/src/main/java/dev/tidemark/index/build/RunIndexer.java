@@ -1,6 +1,7 @@
 package dev.tidemark.index.build;
 
 import dev.tidemark.index.memory.DocumentIndexer;
+import dev.tidemark.index.memory.InvertedRun;
 import dev.tidemark.index.memory.MemorySegment;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.TaskScope;
@@ -25,7 +26,7 @@ import org.apache.lucene.util.IOUtils;
 /** Indexes some fields of the sources of a selection into {@link Runs}. Each thread takes consecutive documents at a time. */
 final class RunIndexer {
 
-    private static final int MAX_TASK_DOC_COUNT = RunPostingsFile.MAX_DOC_COUNT;
+    private static final int MAX_TASK_DOC_COUNT = InvertedRun.MAX_DOC_COUNT;
 
     private static final int DOCS_PER_REPORT = 32;
 

@@ -1,116 +1,98 @@
 package dev.tidemark.index.build;
 
+import static dev.tidemark.index.postings.MappedPostings.BLOCK_SIZE;
+
+import dev.tidemark.index.postings.BlockPostingsEnum;
+import dev.tidemark.index.postings.PostingBlock;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.Terms;
 
-/** Concatenates the slices that consecutive runs have for one term. */
-final class RunPostings extends PostingsEnum {
-    private static final int INITIAL_CAPACITY = 2048;
+/** Concatenates the occurrences that consecutive runs have for one term. */
+final class RunPostings extends BlockPostingsEnum {
+    private static final int INITIAL_CAPACITY = 1024;
 
-    private final List<RunPostingsFile.Cursor> slices;
-    private int sliceIndex;
+    private final List<RunPostingsFile.Cursor> runs;
+    private int[] matches = new int[0];
+    private int matchCount;
+    private int matchIndex;
 
-    // The buffered occurrences. They include all of the current document's.
+    // The buffered occurrences.
     private int[] docIds = new int[INITIAL_CAPACITY];
     private int[] positions = new int[INITIAL_CAPACITY];
-    private int bufferedCount;
+    private int occurrenceCount;
 
-    private int startIndex;
-    private int endIndex;
-    private int positionIndex;
-    private int docId;
+    /** The first occurrence of each buffered posting, and then their count. The last posting may continue beyond the buffer. */
+    private int[] starts = new int[INITIAL_CAPACITY + 1];
 
-    RunPostings(List<RunPostingsFile.Cursor> slices) {
-        this.slices = slices;
+    private int postingCount;
+    private int postingIndex;
+
+    RunPostings(Terms field, List<RunPostingsFile.Cursor> runs) {
+        super(field.hasFreqs(), field.hasPositions());
+        this.runs = runs;
     }
 
-    /** Starts on the cursors that the list of the constructor has now. */
-    void openTerm() {
-        sliceIndex = 0;
-        bufferedCount = 0;
-        endIndex = 0;
-        docId = -1;
+    /** Starts on the current term of the runs whose ascending indexes are the first {@code runCount} of {@code runIndexes}. */
+    void openTerm(int[] runIndexes, int runCount) {
+        resetCursor();
+        matches = runIndexes;
+        matchCount = runCount;
+        matchIndex = 0;
+        occurrenceCount = 0;
+        postingCount = 0;
+        postingIndex = 0;
+        starts[0] = 0;
     }
 
     @Override
-    public int nextDoc() throws IOException {
-        startIndex = endIndex;
-        if (endIndex == bufferedCount && !fillBuffer()) {
-            docId = NO_MORE_DOCS;
-            return docId;
+    public int readBlock(PostingBlock block) throws IOException {
+        while (postingCount - postingIndex <= BLOCK_SIZE && matchIndex < matchCount) {
+            fillBuffer();
         }
-        docId = docIds[startIndex];
-        do {
-            endIndex++;
-        } while ((endIndex < bufferedCount || fillBuffer()) && docIds[endIndex] == docId);
-        positionIndex = startIndex;
-        return docId;
+        int count = Math.min(BLOCK_SIZE, postingCount - postingIndex);
+        for (int index = 0; index < count; index++) {
+            int start = starts[postingIndex + index];
+            block.docIds[index] = docIds[start];
+            block.frequencies[index] = starts[postingIndex + index + 1] - start;
+        }
+        block.addPositions(positions, starts[postingIndex], starts[postingIndex + count] - starts[postingIndex]);
+        postingIndex += count;
+        return count;
     }
 
-    /** Keeps the occurrences from {@code startIndex} on, and returns false if there is no further one. */
-    private boolean fillBuffer() throws IOException {
-        if (sliceIndex == slices.size()) {
-            return false;
-        }
-        int keptCount = bufferedCount - startIndex;
-        if (2 * keptCount > docIds.length) {
+    private void fillBuffer() throws IOException {
+        int keptStart = starts[postingIndex];
+        occurrenceCount -= keptStart;
+        if (2 * occurrenceCount > docIds.length) {
             docIds = Arrays.copyOf(docIds, 2 * docIds.length);
             positions = Arrays.copyOf(positions, docIds.length);
+            starts = new int[docIds.length + 1];
         }
-        System.arraycopy(docIds, startIndex, docIds, 0, keptCount);
-        System.arraycopy(positions, startIndex, positions, 0, keptCount);
-        startIndex = 0;
-        endIndex = keptCount;
-        bufferedCount = keptCount;
-        while (bufferedCount < docIds.length && sliceIndex < slices.size()) {
-            bufferedCount += slices.get(sliceIndex)
-                    .readOccurrences(docIds, positions, bufferedCount, docIds.length - bufferedCount);
-            sliceIndex += bufferedCount < docIds.length ? 1 : 0;
+        if (occurrenceCount > 0) {
+            System.arraycopy(docIds, keptStart, docIds, 0, occurrenceCount);
+            System.arraycopy(positions, keptStart, positions, 0, occurrenceCount);
         }
-        return bufferedCount > keptCount;
+        while (occurrenceCount < docIds.length && matchIndex < matchCount) {
+            occurrenceCount += runs.get(matches[matchIndex])
+                    .readOccurrences(docIds, positions, occurrenceCount, docIds.length - occurrenceCount);
+            matchIndex += occurrenceCount < docIds.length ? 1 : 0;
+        }
+        findPostings();
     }
 
-    @Override
-    public int freq() {
-        return endIndex - startIndex;
-    }
-
-    @Override
-    public int nextPosition() {
-        return positions[positionIndex++];
-    }
-
-    @Override
-    public int docID() {
-        return docId;
-    }
-
-    @Override
-    public int advance(int target) throws IOException {
-        return slowAdvance(target);
-    }
-
-    @Override
-    public long cost() {
-        return NO_MORE_DOCS;
-    }
-
-    @Override
-    public int startOffset() {
-        return -1;
-    }
-
-    @Override
-    public int endOffset() {
-        return -1;
-    }
-
-    @Override
-    public @Nullable BytesRef getPayload() {
-        return null;
+    private void findPostings() {
+        int count = 0;
+        int previousDocId = -1;
+        for (int index = 0; index < occurrenceCount; index++) {
+            starts[count] = index;
+            // A branch would be unpredictable.
+            count += (previousDocId - docIds[index]) >>> (Integer.SIZE - 1);
+            previousDocId = docIds[index];
+        }
+        starts[count] = occurrenceCount;
+        postingCount = count;
+        postingIndex = 0;
     }
 }

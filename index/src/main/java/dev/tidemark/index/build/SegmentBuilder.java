@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.store.Directory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,13 +57,12 @@ public final class SegmentBuilder {
 
     /**
      * Like {@link #buildSegment} for a range that covers {@code segment}, but keeps its doc ids and links its unaffected files, if it
-     * can. {@code source} is the directory at {@code sourcePath}.
+     * can. They are in {@code sourcePath}.
      */
-    public @Nullable BuiltSegment linkSegment(
-            LeafReader segment, Directory source, Path sourcePath, SegmentTarget target) throws IOException {
-        LinkedFiles files = plan.permitsLinks()
-                ? LinkedFiles.openSegment(segment, source, sourcePath, context.getServices())
-                : null;
+    public @Nullable BuiltSegment linkSegment(LeafReader segment, Path sourcePath, SegmentTarget target)
+            throws IOException {
+        LinkedFiles files =
+                plan.permitsLinks() ? LinkedFiles.openSegment(segment, sourcePath, context.getServices()) : null;
         if (files != null) {
             int unindexedCount = unindexedDocuments.getDocCount();
             Selection documents = Selection.selectAll(List.of(segment));

@@ -18,6 +18,7 @@ import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a new segment, and for each whether it is indexed in the runs, copied from the old segments, or in a linked file. */
@@ -128,6 +129,22 @@ final class SegmentFields {
 
     Selection getSelection(String fieldName) {
         return isReindexed(fieldName) ? runDocuments : documents;
+    }
+
+    /** The result is an estimate for a copied field. */
+    long countOccurrences(String fieldName) throws IOException {
+        if (isReindexed(fieldName)) {
+            return runs.stream()
+                    .mapToLong(run -> run.getPostings().countOccurrences(fieldName))
+                    .sum();
+        }
+        double occurrenceCount = 0;
+        double inputDocCount = 0;
+        for (LeafReader input : documents.getInputs()) {
+            occurrenceCount += Terms.getTerms(input, fieldName).getSumTotalTermFreq();
+            inputDocCount += input.maxDoc();
+        }
+        return (long) (occurrenceCount / inputDocCount * documents.getDocCount());
     }
 
     boolean isReindexed(String fieldName) {

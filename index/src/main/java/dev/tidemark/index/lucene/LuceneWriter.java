@@ -1,5 +1,4 @@
 package dev.tidemark.index.lucene;
-import dev.tidemark.index.build.BuiltSegment;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
@@ -7,6 +6,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.resources.WorkClass;
+import dev.tidemark.index.build.BuiltSegment;
 import dev.tidemark.index.memory.DocumentIndexer;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.runtime.BackgroundTasks;
@@ -134,8 +134,8 @@ final class LuceneWriter implements ShardWriter {
                 MEMORY_BYTES,
                 node.getMappingBudget()::requiresCompoundFiles,
                 segment -> oldFormatSegmentNames.contains(segment.info.name) && node.writesNewFormats(),
-// Such a merge would delay the cutover, and need the disk space that the previous generation still has.
-segment -> BuiltSegment.isBuilt(segment.info) && node.isBackground(shard));
+                // Such a merge would delay the cutover, and need the disk space that the previous generation still has.
+                segment -> BuiltSegment.isBuilt(segment.info) && node.isBackground(shard));
         services = new Services(new UpdateFiles(directory, this::registerUpdateFile));
         diskSegments = new DiskSegments(services);
         IndexWriterConfig config = WriterConfigs.createConfig(

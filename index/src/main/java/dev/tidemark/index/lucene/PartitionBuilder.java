@@ -12,22 +12,29 @@ import dev.tidemark.index.build.BuildRequest;
 import dev.tidemark.index.build.BuildResult;
 import dev.tidemark.index.build.BuildServices;
 import dev.tidemark.index.build.SegmentBuilder;
+import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.util.packed.PackedInts;
 
 /**
  * Builds the partitions of a new shard from snapshots of old ones, and assembles them. Each result is a durable commit without its
@@ -100,18 +107,14 @@ public final class PartitionBuilder {
             LuceneSnapshot source, BuildRequest request, boolean links, Path target, BuildListener listener)
             throws IOException {
         BuildCosts costs = createCosts(source, request, links);
-        SegmentBuilder builder = new SegmentBuilder(request, costs, new Services(), listener);
+        SegmentBuilder builder = new SegmentBuilder(request, costs, new Services(source), listener);
         try (LuceneSnapshot onDisk = acquireDiskSnapshot(source, request.oldLayout());
                 Directory directory = node.openDirectory(target)) {
             PartitionCommit commit = new PartitionCommit(directory, target);
             List<LeafReader> otherLeaves = new ArrayList<>();
             for (LeafReader leaf : onDisk.getLeaves()) {
                 if (costs.getEstimate().method() == BuildMethod.LINK && hasFiles(source, leaf)) {
-                    Path sourcePath = getPath(source);
-                    try (Directory files = node.openDirectory(sourcePath)) {
-                        commit.addBuiltSegment(
-                                builder.linkSegment(leaf, files, sourcePath, commit.createTarget()), leaf);
-                    }
+                    commit.addBuiltSegment(builder.linkSegment(leaf, getPath(source), commit.createTarget()), leaf);
                 } else {
                     otherLeaves.add(leaf);
                 }
@@ -137,10 +140,7 @@ public final class PartitionBuilder {
         long byteCount = 0;
         for (LeafReader leaf : source.getLeaves()) {
             if (hasFiles(source, leaf)) {
-                for (String name : ((SegmentReader) FilterLeafReader.unwrap(leaf))
-                        .getSegmentInfo()
-                        .info
-                        .files()) {
+                for (String name : getInfo(leaf).files()) {
                     byteCount += getPath(source).resolve(name).toFile().length();
                 }
             } else {
@@ -159,12 +159,39 @@ public final class PartitionBuilder {
                                 segment.getSegmentInfo().info.getId()));
     }
 
+    private static SegmentInfo getInfo(LeafReader diskSegment) {
+        return ((SegmentReader) FilterLeafReader.unwrap(diskSegment)).getSegmentInfo().info;
+    }
+
     private static Path getPath(LuceneSnapshot source) {
         return ((FSDirectory) FilterDirectory.unwrap(source.getBase().directory())).getDirectory();
     }
 
     private final class Services implements BuildServices {
         private final MergeCodec codec = new MergeCodec(() -> true);
+
+        private final LuceneSnapshot source;
+
+        Services(LuceneSnapshot source) {
+            this.source = source;
+        }
+
+        /** The directory of a snapshot that was opened from a commit is closed. */
+        @Override
+        public Map<String, PackedInts.Reader> readLengths(LeafReader segment) throws IOException {
+            SegmentInfo info = getInfo(segment);
+            if (!hasFiles(source, segment) || !Files.exists(getPath(source))) {
+                return Map.of();
+            }
+            try (Directory directory = node.openDirectory(getPath(source))) {
+                return FieldLengthFile.readFields(info.getCodec()
+                        .segmentInfoFormat()
+                        .read(directory, info.name, info.getId(), IOContext.READONCE));
+            } catch (NoSuchFileException _) {
+                // The commit is being deleted, and the snapshot still has its mappings.
+                return Map.of();
+            }
+        }
 
         @Override
         public Executor getExecutor() {

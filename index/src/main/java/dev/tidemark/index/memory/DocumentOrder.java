@@ -63,6 +63,11 @@ final class DocumentOrder {
         return sort;
     }
 
+    /** Returns whether the reader omits a document of the segment. */
+    boolean hasGaps() {
+        return docCount < readerDocIds.length;
+    }
+
     boolean isSorted() {
         return sort != null;
     }

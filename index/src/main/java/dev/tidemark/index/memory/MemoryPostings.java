@@ -7,7 +7,7 @@ import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the result of {@link OccurrenceStore.View#readOccurrences}. */
-public final class MemoryPostings extends PostingsEnum {
+final class MemoryPostings extends PostingsEnum {
     /** From this term frequency on, the end of a document's occurrences is found by binary search. */
     private static final int MAX_SCANNED_COUNT = 16;
 
@@ -24,11 +24,6 @@ public final class MemoryPostings extends PostingsEnum {
         endIndex = list.offset;
         listEndIndex = list.offset + list.length;
         cost = list.length;
-    }
-
-    /** Returns the occurrences of the remaining documents, each with its doc id in the high half and its position in the low one. */
-    public LongsRef getOccurrences() {
-        return new LongsRef(occurrences, endIndex, listEndIndex - endIndex);
     }
 
     @Override

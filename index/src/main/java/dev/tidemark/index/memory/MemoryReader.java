@@ -56,21 +56,28 @@ public final class MemoryReader extends LeafReader {
      * statistics still count the omitted documents, and that method computes its own.
      */
     public SortedDocuments sortForFlush(@Nullable Bits liveDocs, Sort sort) throws IOException {
-        return reorderDocuments(DocumentOrder.createSortedOrder(this, liveDocs, sort));
-    }
-
-    /** As {@link #sortForFlush}, for the ascending {@code docIds}. The postings of the result are {@link MemoryPostings}. */
-    public CodecReader selectForRun(int[] docIds) throws IOException {
-        return reorderDocuments(DocumentOrder.createOrder(docIds, maxDoc(), Sort.INDEXORDER))
-                .reader();
-    }
-
-    private SortedDocuments reorderDocuments(DocumentOrder sortedOrder) throws IOException {
-        Map<String, MemoryField.View> sortedFields = new LinkedHashMap<>(fields);
-        sortedFields.replaceAll((_, field) -> field.reorderColumns(sortedOrder));
+        DocumentOrder sortedOrder = DocumentOrder.createSortedOrder(this, liveDocs, sort);
         return new SortedDocuments(
-                SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder, segmentBytes)),
-                sortedOrder::getReaderDocId);
+                SlowCodecReaderWrapper.wrap(reorderDocuments(sortedOrder)), sortedOrder::getReaderDocId);
+    }
+
+    /** Returns the ascending {@code docIds}, at most {@link InvertedRun#MAX_DOC_COUNT}, for their columns and {@link #invertField}. */
+    public MemoryReader selectForRun(int[] docIds) {
+        return reorderDocuments(DocumentOrder.createOrder(docIds, maxDoc(), Sort.INDEXORDER));
+    }
+
+    /** Returns null if the field {@code name} has no terms. This reader is a result of {@link #selectForRun}. */
+    public @Nullable InvertedRun invertField(String name) {
+        MemoryField.View field = fields.get(name);
+        return field == null || field.postings() == null
+                ? null
+                : field.postings().invertRun(order);
+    }
+
+    private MemoryReader reorderDocuments(DocumentOrder newOrder) {
+        Map<String, MemoryField.View> newFields = new LinkedHashMap<>(fields);
+        newFields.replaceAll((_, field) -> field.reorderColumns(newOrder));
+        return new MemoryReader(newFields, newOrder, segmentBytes);
     }
 
     /** {@code docMap} maps a doc id in order of arrival to that in {@code reader}, or to -1 for an omitted document. */

@@ -30,5 +30,10 @@ sealed interface OccurrenceStore permits InvertedIndex, TokenLog {
 
         /** Returns the encoded occurrences by term ordinal, with the doc ids of {@code order}. */
         IntFunction<LongsRef> sortOccurrences(DocumentOrder order);
+
+        /** {@code order} keeps the order of arrival. */
+        default InvertedRun invertRun(DocumentOrder order) {
+            return InvertedRun.createWide(this, order);
+        }
     }
 }

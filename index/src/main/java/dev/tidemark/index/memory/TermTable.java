@@ -242,15 +242,19 @@ final class TermTable {
          * loops overlap; those of a flush that reads one term at a time do not.
          */
         IntFunction<BytesRef> copySortedTerms() {
-            int[] ids = getSortedIds();
-            int[] starts = new int[termCount];
-            int[] sortedOffsets = new int[termCount + 1];
-            for (int ordinal = 0; ordinal < termCount; ordinal++) {
+            return copyTerms(getSortedIds());
+        }
+
+        /** Returns the terms by their index in {@code ids}. */
+        IntFunction<BytesRef> copyTerms(int[] ids) {
+            int[] starts = new int[ids.length];
+            int[] sortedOffsets = new int[ids.length + 1];
+            for (int ordinal = 0; ordinal < ids.length; ordinal++) {
                 starts[ordinal] = offsets[ids[ordinal]];
                 sortedOffsets[ordinal + 1] = sortedOffsets[ordinal] + offsets[ids[ordinal] + 1] - starts[ordinal];
             }
-            byte[] sortedBytes = new byte[sortedOffsets[termCount]];
-            for (int ordinal = 0; ordinal < termCount; ordinal++) {
+            byte[] sortedBytes = new byte[sortedOffsets[ids.length]];
+            for (int ordinal = 0; ordinal < ids.length; ordinal++) {
                 int offset = sortedOffsets[ordinal];
                 System.arraycopy(bytes, starts[ordinal], sortedBytes, offset, sortedOffsets[ordinal + 1] - offset);
             }

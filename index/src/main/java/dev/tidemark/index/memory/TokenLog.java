@@ -30,6 +30,7 @@ final class TokenLog implements OccurrenceStore {
     private int endDocId;
     private int docCount;
     private int lastPosition;
+    private int maxPosition;
 
     /** {@code terms} may have terms of other segments. */
     TokenLog(ArrayAllocator allocator, TermTable terms) {
@@ -58,12 +59,13 @@ final class TokenLog implements OccurrenceStore {
             appendEntry(~(position - lastPosition));
         }
         lastPosition = position;
+        maxPosition = Math.max(maxPosition, position);
         appendEntry(termId);
     }
 
     @Override
     public View createView() {
-        return new LogView(terms.createView(), pages.clone(), starts, endDocId, docCount);
+        return new LogView(terms.createView(), pages.clone(), starts, endDocId, docCount, maxPosition);
     }
 
     private void appendEntry(int entry) {
@@ -87,7 +89,8 @@ final class TokenLog implements OccurrenceStore {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record LogView(TermTable.View terms, int[][] pages, int[] starts, int endDocId, int docCount)
+    private record LogView(
+            TermTable.View terms, int[][] pages, int[] starts, int endDocId, int docCount, int maxPosition)
             implements View {
         /** An upper bound: a flush computes its own statistics. */
         @Override
@@ -127,6 +130,56 @@ final class TokenLog implements OccurrenceStore {
                 distributeDocument(order.getSegmentDocId(docId), docId, termEnds, sorted);
             }
             return ordinal -> readRange(sorted, termStarts[ordinal], termEnds[sortedIds[ordinal]]);
+        }
+
+        /** As {@link #sortOccurrences}, into one array of half the size. */
+        @Override
+        public InvertedRun invertRun(DocumentOrder order) {
+            if (maxPosition >>> InvertedRun.POSITION_BITS != 0 || order.hasGaps()) {
+                return InvertedRun.createWide(this, order);
+            }
+            int[] cursors = countOccurrences();
+            int[] sortedIds = terms.getSortedIds();
+            int[] usedIds = new int[sortedIds.length + 1];
+            int[] termEnds = new int[sortedIds.length + 1];
+            int usedCount = 0;
+            int totalCount = 0;
+            for (int termId : sortedIds) {
+                int count = cursors[termId];
+                cursors[termId] = totalCount;
+                totalCount += count;
+                usedIds[usedCount] = termId;
+                termEnds[usedCount] = totalCount;
+                usedCount += -count >>> (Integer.SIZE - 1);
+            }
+            int[] occurrences = new int[totalCount];
+            int[] lengths = new int[order.getDocCount()];
+            for (int docId = 0; docId < endDocId; docId++) {
+                CurrentTask.yieldCpu();
+                lengths[docId] = packDocument(docId, cursors, occurrences);
+            }
+            return new InvertedRun(
+                    terms.copyTerms(Arrays.copyOf(usedIds, usedCount)),
+                    Arrays.copyOf(termEnds, usedCount),
+                    occurrences,
+                    false,
+                    lengths);
+        }
+
+        /** Returns the count of the document's tokens. */
+        private int packDocument(int docId, int[] cursors, int[] occurrences) {
+            int occurrence = (docId << InvertedRun.POSITION_BITS) - 1;
+            int tokenCount = 0;
+            for (int index = starts[docId]; index < starts[docId + 1]; index++) {
+                int entry = pages[index / PAGE_LENGTH][index % PAGE_LENGTH];
+                if (entry < 0) {
+                    occurrence += ~entry - 1;
+                } else {
+                    occurrences[cursors[entry]++] = ++occurrence;
+                    tokenCount++;
+                }
+            }
+            return tokenCount;
         }
 
         private int[] countOccurrences() {

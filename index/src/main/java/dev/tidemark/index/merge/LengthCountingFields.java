@@ -1,8 +1,11 @@
 package dev.tidemark.index.merge;
 
+import dev.tidemark.index.postings.BlockPostingsEnum;
+import dev.tidemark.index.postings.PostingBlock;
 import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.PostingsEnum;
@@ -58,7 +61,7 @@ public final class LengthCountingFields extends FilterLeafReader.FilterFields {
         return new FilterLeafReader.FilterTerms(terms) {
             @Override
             public TermsEnum iterator() throws IOException {
-                return new CountingTermsEnum(in.iterator(), in.hasFreqs());
+                return new CountingTermsEnum(in.iterator(), new CountingPostings(in));
             }
         };
     }
@@ -74,29 +77,41 @@ public final class LengthCountingFields extends FilterLeafReader.FilterFields {
         }
     }
 
-    private final class CountingTermsEnum extends FilterLeafReader.FilterTermsEnum {
-        private final boolean hasFrequencies;
-        private @Nullable PostingsEnum postings;
+    private static final class CountingTermsEnum extends FilterLeafReader.FilterTermsEnum {
+        private final CountingPostings postings;
 
-        CountingTermsEnum(TermsEnum terms, boolean hasFrequencies) {
+        CountingTermsEnum(TermsEnum terms, CountingPostings postings) {
             super(terms);
-            this.hasFrequencies = hasFrequencies;
+            this.postings = postings;
         }
 
         @Override
         public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-            postings = in.postings(postings, flags);
-            return new FilterLeafReader.FilterPostingsEnum(postings) {
-                @Override
-                public int nextDoc() throws IOException {
-                    int docId = in.nextDoc();
-                    if (docId != NO_MORE_DOCS) {
-                        lengths[docId] += hasFrequencies ? in.freq() : 1;
-                        postingCount++;
-                    }
-                    return docId;
-                }
-            };
+            postings.openTerm(in, flags);
+            return postings;
+        }
+    }
+
+    private final class CountingPostings extends BlockPostingsEnum {
+        private @Nullable PostingsEnum source;
+
+        CountingPostings(Terms field) {
+            super(field.hasFreqs(), field.hasPositions());
+        }
+
+        void openTerm(TermsEnum terms, int flags) throws IOException {
+            resetCursor();
+            source = terms.postings(source, flags);
+        }
+
+        @Override
+        public int readBlock(PostingBlock block) throws IOException {
+            int count = block.readPostings(Objects.requireNonNull(source));
+            for (int index = 0; index < count; index++) {
+                lengths[block.docIds[index]] += block.frequencies[index];
+            }
+            postingCount += count;
+            return count;
         }
     }
 }

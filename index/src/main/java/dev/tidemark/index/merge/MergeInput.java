@@ -1,8 +1,8 @@
 package dev.tidemark.index.merge;
 
-import dev.tidemark.index.memory.TermSorter;
 import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.postings.MappedPostingsEnum;
+import dev.tidemark.index.postings.PostingBlock;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.PostingsEnum;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One field of one input of a merge. Postings are decoded a batch at a time, and their doc ids are mapped in a loop of
  * its own, in which the processor overlaps the cache misses.
  */
-final class MergeInput {
+final class MergeInput implements TermCursor {
     private static final int BATCH_DOC_COUNT = 128;
 
     /** A batch ends with the document that reaches this many positions. */
@@ -27,8 +27,7 @@ final class MergeInput {
     private final DocIdMap docIdMap;
     private final boolean hasFrequencies;
     private final boolean hasPositions;
-    private @Nullable BytesRef term;
-    private long termPrefix;
+
     private @Nullable PostingsEnum postings;
     private int undecodedDocCount;
 
@@ -46,48 +45,34 @@ final class MergeInput {
         this.docIdMap = docIdMap;
     }
 
-    void advanceTerm() throws IOException {
-        term = terms.next();
-        termPrefix = term == null ? 0 : TermSorter.encodePrefix(term);
+    @Override
+    public @Nullable BytesRef readTerm() throws IOException {
+        return terms.next();
     }
 
-    /** Returns null after the last term. */
-    @Nullable
-    BytesRef getTerm() {
-        return term;
-    }
-
-    int compareTerm(MergeInput other) {
-        return termPrefix != other.termPrefix
-                ? Long.compareUnsigned(termPrefix, other.termPrefix)
-                : Objects.requireNonNull(term).compareTo(other.term);
-    }
-
-    void openPostings(int flags) throws IOException {
+    /** Moves to the first selected document of the current term, and returns its new doc id or {@code NO_MORE_DOCS}. */
+    int openPostings(int flags) throws IOException {
         postings = terms.postings(postings, flags);
         undecodedDocCount = terms.docFreq();
-        batchDocCount = 0;
-        docIndex = 0;
+        return readBatch();
     }
 
-    /** Moves to the next live document, and returns its new doc id or {@code NO_MORE_DOCS}. */
-    int advanceDocument() throws IOException {
-        docIndex++;
-        while (docIndex >= batchDocCount) {
-            if (undecodedDocCount == 0) {
-                return DocIdSetIterator.NO_MORE_DOCS;
-            }
+    /** Copies the current posting to {@code blockIndex} of {@code block}, and returns the next new doc id or {@code NO_MORE_DOCS}. */
+    int movePosting(PostingBlock block, int blockIndex) throws IOException {
+        block.docIds[blockIndex] = docIds[docIndex];
+        block.frequencies[blockIndex] = frequencies[docIndex];
+        block.addPositions(positions, positionStarts[docIndex], frequencies[docIndex]);
+        return ++docIndex < batchDocCount ? docIds[docIndex] : readBatch();
+    }
+
+    private int readBatch() throws IOException {
+        while (undecodedDocCount > 0) {
             mapBatch(decodeBatch(Objects.requireNonNull(postings)));
+            if (batchDocCount > 0) {
+                return docIds[0];
+            }
         }
-        return docIds[docIndex];
-    }
-
-    int getFrequency() {
-        return frequencies[docIndex];
-    }
-
-    int getPosition(int index) {
-        return positions[positionStarts[docIndex] + index];
+        return DocIdSetIterator.NO_MORE_DOCS;
     }
 
     /** Returns the count of documents, deleted ones included. */

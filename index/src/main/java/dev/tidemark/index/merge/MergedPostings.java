@@ -1,99 +1,64 @@
 package dev.tidemark.index.merge;
 
+import dev.tidemark.index.postings.BlockPostingsEnum;
+import dev.tidemark.index.postings.MappedPostings;
+import dev.tidemark.index.postings.PostingBlock;
 import java.io.IOException;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.apache.lucene.index.Terms;
 
-/**
- * Interleaves the postings that the inputs of a merge have for one term. For the ten inputs of a merge, a minimum without
- * branches is cheaper than a heap. No mapping indexes offsets or payloads.
- */
-final class MergedPostings extends PostingsEnum {
+/** Interleaves the postings that the inputs of a merge have for one term. For ten inputs, a minimum without branches is cheaper than a heap. */
+final class MergedPostings extends BlockPostingsEnum {
     private final MergeInput[] inputs;
 
-    /** The doc id of each input in the high half, and its index in the low half. */
+    /** For each input with further postings, the next doc id in the high half, and the input's index in the low half. */
     private final long[] heads;
 
-    private int inputCount;
-    private int inputIndex;
-    private int docId;
-    private int positionIndex;
+    /** The inputs of {@code heads}. */
+    private final MergeInput[] openInputs;
 
-    MergedPostings(MergeInput[] inputs) {
-        this.inputs = inputs;
-        heads = new long[inputs.length];
+    private int openCount;
+
+    MergedPostings(Terms field, List<MergeInput> inputs) {
+        super(field.hasFreqs(), field.hasPositions());
+        this.inputs = inputs.toArray(MergeInput[]::new);
+        openInputs = new MergeInput[inputs.size()];
+        heads = new long[inputs.size()];
     }
 
-    /** Starts on the current term of the first {@code matchCount} inputs. */
-    void openTerm(int matchCount, int flags) throws IOException {
-        inputCount = matchCount;
-        for (int index = 0; index < inputCount; index++) {
-            inputs[index].openPostings(flags);
+    /** Starts on the current term of the inputs whose indexes are the first {@code matchCount} of {@code matches}. */
+    void openTerm(int[] matches, int matchCount, int flags) throws IOException {
+        resetCursor();
+        openCount = 0;
+        for (int match = 0; match < matchCount; match++) {
+            MergeInput input = inputs[matches[match]];
+            int docId = input.openPostings(flags);
+            if (docId != NO_MORE_DOCS) {
+                openInputs[openCount] = input;
+                heads[openCount] = (long) docId << Integer.SIZE | openCount;
+                openCount++;
+            }
         }
-        // The first call of nextDoc advances input 0.
-        for (int index = 1; index < inputCount; index++) {
-            advanceInput(index);
+    }
+
+    @Override
+    public int readBlock(PostingBlock block) throws IOException {
+        int count = 0;
+        for (; count < MappedPostings.BLOCK_SIZE && openCount > 0; count++) {
+            long minimum = heads[0];
+            for (int index = 1; index < openCount; index++) {
+                long difference = heads[index] - minimum;
+                minimum += difference & (difference >> 63);
+            }
+            int index = (int) minimum;
+            int docId = openInputs[index].movePosting(block, count);
+            if (docId == NO_MORE_DOCS) {
+                openCount--;
+                openInputs[index] = openInputs[openCount];
+                docId = (int) (heads[openCount] >>> Integer.SIZE);
+            }
+            heads[index] = (long) docId << Integer.SIZE | index;
         }
-        inputIndex = 0;
-        docId = -1;
-    }
-
-    @Override
-    public int nextDoc() throws IOException {
-        advanceInput(inputIndex);
-        long minimum = heads[0];
-        for (int index = 1; index < inputCount; index++) {
-            long difference = heads[index] - minimum;
-            minimum += difference & (difference >> 63);
-        }
-        inputIndex = (int) minimum;
-        docId = (int) (minimum >>> Integer.SIZE);
-        positionIndex = 0;
-        return docId;
-    }
-
-    @Override
-    public int docID() {
-        return docId;
-    }
-
-    @Override
-    public int advance(int target) throws IOException {
-        return slowAdvance(target);
-    }
-
-    @Override
-    public long cost() {
-        return NO_MORE_DOCS;
-    }
-
-    @Override
-    public int freq() {
-        return inputs[inputIndex].getFrequency();
-    }
-
-    @Override
-    public int nextPosition() {
-        return inputs[inputIndex].getPosition(positionIndex++);
-    }
-
-    @Override
-    public int startOffset() {
-        return -1;
-    }
-
-    @Override
-    public int endOffset() {
-        return -1;
-    }
-
-    @Override
-    public @Nullable BytesRef getPayload() {
-        return null;
-    }
-
-    private void advanceInput(int index) throws IOException {
-        heads[index] = (long) inputs[index].advanceDocument() << Integer.SIZE | index;
+        return count;
     }
 }

@@ -7,7 +7,6 @@ import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,55 +42,13 @@ public final class MergedTerms extends FilterLeafReader.FilterTerms {
 
     @Override
     public TermsEnum iterator() {
-        return new MergedTermsEnum(inputs.toArray(MergeInput[]::new));
-    }
-
-    private static final class MergedTermsEnum extends FilterLeafReader.FilterTermsEnum {
-        private final MergeInput[] inputs;
-
-        /** Starts with the {@code matchCount} inputs that are at the current term. */
-        private final MergeInput[] matches;
-
-        private final MergedPostings postings;
-        private int matchCount;
-
-        MergedTermsEnum(MergeInput[] inputs) {
-            super(TermsEnum.EMPTY);
-            this.inputs = inputs;
-            matches = inputs.clone();
-            matchCount = inputs.length;
-            postings = new MergedPostings(matches);
-        }
-
-        @Override
-        public @Nullable BytesRef next() throws IOException {
-            for (int index = 0; index < matchCount; index++) {
-                matches[index].advanceTerm();
+        MergedPostings postings = new MergedPostings(in, inputs);
+        return new TermMerger(inputs) {
+            @Override
+            public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
+                postings.openTerm(getMatches(), getMatchCount(), flags);
+                return postings;
             }
-            matchCount = 0;
-            for (MergeInput input : inputs) {
-                if (input.getTerm() != null) {
-                    int comparison = matchCount == 0 ? -1 : input.compareTerm(matches[0]);
-                    if (comparison < 0) {
-                        matchCount = 0;
-                    }
-                    if (comparison <= 0) {
-                        matches[matchCount++] = input;
-                    }
-                }
-            }
-            return term();
-        }
-
-        @Override
-        public @Nullable BytesRef term() {
-            return matchCount == 0 ? null : matches[0].getTerm();
-        }
-
-        @Override
-        public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-            postings.openTerm(matchCount, flags);
-            return postings;
-        }
+        };
     }
 }

@@ -10,6 +10,7 @@ final class BitWriter {
     private static final int PADDING_BYTES = 256;
 
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final int MAX_BIT_COUNT = 56;
 
     private final IndexOutput output;
     private final byte[] buffer = new byte[BUFFER_BYTES + Long.BYTES];
@@ -33,7 +34,7 @@ final class BitWriter {
         return (int) ((word >>> (bitOffset & 7)) & ((1L << bitCount) - 1));
     }
 
-    /** {@code value} fits {@code bitCount} bits, which are at most 56. */
+    /** {@code value} fits {@code bitCount} bits, which are at most {@link #MAX_BIT_COUNT}. */
     void writeBits(long value, int bitCount) throws IOException {
         long bits = pendingBits | (value << pendingBitCount);
         int totalBitCount = pendingBitCount + bitCount;
@@ -43,6 +44,21 @@ final class BitWriter {
         pendingBitCount = totalBitCount & 7;
         if (bufferedBytes >= BUFFER_BYTES) {
             flushBuffer(RecordChecksums.MAX_LIST_BYTES);
+        }
+    }
+
+    /** Writes the first {@code count} of {@code values}, each of which fits {@code bitCount} bits. */
+    void writeValues(int[] values, int count, int bitCount) throws IOException {
+        int index = 0;
+        if (bitCount <= MAX_BIT_COUNT / 4) {
+            for (; index + 4 <= count; index += 4) {
+                long low = values[index] | (long) values[index + 1] << bitCount;
+                long high = values[index + 2] | (long) values[index + 3] << bitCount;
+                writeBits(low | high << (2 * bitCount), 4 * bitCount);
+            }
+        }
+        for (; index < count; index++) {
+            writeBits(values[index], bitCount);
         }
     }
 

@@ -9,7 +9,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +20,11 @@ final class PostingListWriter {
     private final BitWriter listOutput;
     private final BitWriter positionOutput;
     private final boolean hasFrequencies;
-    private final boolean hasPositions;
+
     private final byte[] norms;
     private final FixedBitSet documentsWithTerms;
 
-    private final int[] blockDocIds = new int[BLOCK_SIZE];
-    private final int[] blockFrequencies = new int[BLOCK_SIZE];
-    private int[] blockPositions = new int[BLOCK_SIZE];
-    private int blockPositionCount;
+    private final PostingBlock block;
 
     /** In a long text field it soon passes the last document, and the remaining lists skip {@code documentsWithTerms}. */
     private int firstDocIdWithoutTerms;
@@ -49,7 +45,7 @@ final class PostingListWriter {
         this.positionOutput = positionOutput;
         this.norms = norms;
         hasFrequencies = MappedPostingsFormat.hasFrequencies(options);
-        hasPositions = MappedPostingsFormat.hasPositions(options);
+        block = new PostingBlock(hasFrequencies, MappedPostingsFormat.hasPositions(options));
         documentsWithTerms = new FixedBitSet(norms.length);
         docIds = arena.allocate(JAVA_INT, norms.length);
         impacts = arena.allocate(JAVA_INT, norms.length);
@@ -64,7 +60,9 @@ final class PostingListWriter {
         maxFrequency = 0;
         minNorm = Integer.MAX_VALUE;
         maxNorm = 0;
-        for (int count = readBlock(postings); count > 0; count = count < BLOCK_SIZE ? 0 : readBlock(postings)) {
+        for (int count = block.readPostings(postings);
+                count > 0;
+                count = count < BLOCK_SIZE ? 0 : block.readPostings(postings)) {
             appendBlock(count);
         }
         if (docFreq == 0) {
@@ -79,8 +77,8 @@ final class PostingListWriter {
                 .writeList(index -> docIds.getAtIndex(JAVA_INT, index), listOutput);
         writeImpacts(normBits, TermHeader.computeImpactBits(maxFrequency, normBits));
         if (hasFrequencies) {
-            for (int block = 0; block < Math.ceilDiv(docFreq, BLOCK_SIZE); block++) {
-                listOutput.writeLong(blocks.getAtIndex(JAVA_LONG, block));
+            for (int index = 0; index < Math.ceilDiv(docFreq, BLOCK_SIZE); index++) {
+                listOutput.writeLong(blocks.getAtIndex(JAVA_LONG, index));
             }
         }
         long byteCount = listOutput.alignToByte() - listOffset;
@@ -93,39 +91,15 @@ final class PostingListWriter {
         return documentsWithTerms.cardinality();
     }
 
-    /** Returns the number of postings read, which is below {@code BLOCK_SIZE} only if {@code postings} is exhausted. */
-    private int readBlock(PostingsEnum postings) throws IOException {
-        int count = 0;
-        blockPositionCount = 0;
-        for (; count < BLOCK_SIZE && postings.nextDoc() != PostingsEnum.NO_MORE_DOCS; count++) {
-            int frequency = hasFrequencies ? postings.freq() : 1;
-            if (frequency > MappedPostings.MAX_FREQUENCY) {
-                throw new IllegalArgumentException("term frequency " + frequency + " of doc id " + postings.docID()
-                        + " exceeds the limit of " + MappedPostings.MAX_FREQUENCY);
-            }
-            blockDocIds[count] = postings.docID();
-            blockFrequencies[count] = frequency;
-            if (hasPositions) {
-                if (blockPositions.length < blockPositionCount + frequency) {
-                    blockPositions = ArrayUtil.grow(blockPositions, blockPositionCount + frequency);
-                }
-                for (int i = 0; i < frequency; i++) {
-                    blockPositions[blockPositionCount++] = postings.nextPosition();
-                }
-            }
-        }
-        return count;
-    }
-
     private void appendBlock(int count) throws IOException {
         for (int i = 0; i < count && firstDocIdWithoutTerms < norms.length; i++) {
-            documentsWithTerms.set(blockDocIds[i]);
+            documentsWithTerms.set(block.docIds[i]);
         }
         int blockMaxFrequency = 0;
         int blockMinNorm = Integer.MAX_VALUE;
         for (int i = 0; i < count; i++) {
-            int docId = blockDocIds[i];
-            int frequency = blockFrequencies[i];
+            int docId = block.docIds[i];
+            int frequency = block.frequencies[i];
             int norm = Byte.toUnsignedInt(norms[docId]);
             docIds.setAtIndex(JAVA_INT, (long) docFreq + i, docId);
             impacts.setAtIndex(JAVA_INT, (long) docFreq + i, MappedPostings.encodeImpact(frequency, norm));
@@ -133,6 +107,10 @@ final class PostingListWriter {
             blockMaxFrequency = Math.max(blockMaxFrequency, frequency);
             blockMinNorm = Math.min(blockMinNorm, norm);
             maxNorm = Math.max(maxNorm, norm);
+        }
+        if (blockMaxFrequency > MappedPostings.MAX_FREQUENCY) {
+            throw new IllegalArgumentException(
+                    "term frequency " + blockMaxFrequency + " exceeds the limit of " + MappedPostings.MAX_FREQUENCY);
         }
         long positionOffset = positionOutput.alignToByte();
         long entry = MappedPostings.encodeBlock(blockMaxFrequency, blockMinNorm, writePositions(), positionOffset);
@@ -144,14 +122,13 @@ final class PostingListWriter {
 
     /** Returns the width in which it wrote the block's positions. */
     private int writePositions() throws IOException {
+        int[] positions = block.getPositions();
         int usedBits = 0;
-        for (int i = 0; i < blockPositionCount; i++) {
-            usedBits |= blockPositions[i];
+        for (int i = 0; i < block.getPositionCount(); i++) {
+            usedBits |= positions[i];
         }
         int positionBits = BitWriter.countRequiredBits(usedBits);
-        for (int i = 0; i < blockPositionCount; i++) {
-            positionOutput.writeBits(blockPositions[i], positionBits);
-        }
+        positionOutput.writeValues(positions, block.getPositionCount(), positionBits);
         return positionBits;
     }
 

@@ -27,7 +27,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     private long bytesPerDocument = 1 << 20;
     private long memoryBytes = 4L << 30;
     private boolean needsUpgrade;
-private boolean isExempt;
+    private boolean isExempt;
     private int searchCount;
     private final Set<SegmentCommitInfo> mergingSegments = new HashSet<>();
 
@@ -144,7 +144,7 @@ private boolean isExempt;
                 memoryBytes,
                 () -> false,
                 _ -> needsUpgrade,
-_ -> isExempt);
+                _ -> isExempt);
 
         policy.setBackfilling(backfilling);
         policy.findMerges(MergeTrigger.EXPLICIT, segments, this);

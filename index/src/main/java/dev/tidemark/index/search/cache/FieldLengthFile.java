@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.core.resources.CurrentTask;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.store.IOContext;
@@ -75,6 +77,11 @@ public final class FieldLengthFile implements Closeable {
             }
         }
         return fields;
+    }
+
+    /** Returns the lengths of a field that {@link #readFields} lacks, from the postings of {@code segment}. */
+    public static PackedInts.Reader countLengths(LeafReader segment, String fieldName) throws IOException {
+        return new FieldLengths(fieldName, null).getLengths(segment, CurrentTask::yieldCpu);
     }
 
     private static String getFileName(SegmentInfo info) {
