@@ -23,7 +23,8 @@
  *   POLL_TIMEOUT          a recovery stops waiting for the relays if it knows no other log node
  *
  * REMOVED_REGION adds a region that is removed at any moment, hears of that and of any later topologies, and answers with the last one.
- * With COUNTS_REMOVED, that answer counts as a region's, although its topology lacks the region.
+ * With COUNTS_REMOVED, that answer counts as a region's, although its topology lacks the region. An answer with a single region has that
+ * effect unless the poll awaits the regions of the stored topology too.
  *
  * STALE_REGION adds a region that was rolled back or has not heard of its removal, and answers with topology 1. REQUIRED_REGION_COUNT regions must answer: 2 if
  * there are three or more other regions, and otherwise 1.

@@ -65,4 +65,8 @@ A region that has not heard of its removal, or runs 0.4.0, still counts. So does
 
 The threshold counts the regions of the old disk. So one stale region still suffices if the disks are from before the cluster grew to four regions. And `REQUIRED_REGION_COUNT=2` holds in the model by construction: the evidence for that fix is `pollsTwoOfThreeRegionsAfterTheTimeout`.
 
-**A reading of that change,** by an independent model tester, upheld the argument for nodes that reach nobody current. On real processes, with a removed region running, disks from before the move elected no leader. Left to try: a removal snapshot with a single region ends the poll at once, without the 5 s in which a current region could answer.
+**A reading of that change,** by an independent model tester, upheld the argument for nodes that reach nobody current. On real processes, with a removed region running, disks from before the move elected no leader. It also found that a removal snapshot with a single region ended the poll at once, without the 5 s in which a current region could answer.
+
+**That fix.** During those 5 s the poll also awaits each region of the stored topology, which may have been added again. The old behaviour is `COUNTS_REMOVED` in the model, which is violated.
+`TopologyGossipTest.awaitsTheOtherStoredRegionsAfterARemovalSnapshotWithASingleRegion` fails without the fix. A current disk pays nothing, and one that lists a stopped region or relay which has since been removed waits 5 s. It has not run on real processes.
+No further fix is known for nodes that reach nobody current.

@@ -33,7 +33,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 **What is left to try.** Each bug's entry has the design.
 
 - Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948 and 1140, and for the cores of 297, 501, 701 and 860.
-- A fix is left to try for one case of the loss 501, for the wrong answer 1602, and for the leaks 923, 1290 and 1591. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
+- A fix is left to try for the wrong answer 1602, and for the leaks 923, 1290 and 1591. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
 - No second reader has judged the remainder of 1721, or that of 860 during a write hold and in a removed region.
 - No fix has been tried for 257, 821, 981 and 1724, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
 

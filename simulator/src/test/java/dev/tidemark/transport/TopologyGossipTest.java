@@ -474,6 +474,34 @@ class TopologyGossipTest {
         assertThat(results).containsOnly(moved);
     }
 
+    /** Both regions were removed. The region of c was then added again, and home has moved there. */
+    @Test
+    void awaitsTheOtherStoredRegionsAfterARemovalSnapshotWithASingleRegion() {
+        NodeSpec currentRelay = createNodeSpec("c", "west", Role.RELAY);
+        Topology original = new Topology("east", List.of(OLD_LOG_NODE, RELAY, currentRelay));
+        Topology moved = original.withNodes(List.of(OLD_LOG_NODE, currentRelay))
+                .withLogMembership(new LogMembership(List.of("a"), null));
+        network.setPartition((from, to) -> !from.equals("a") && !to.equals("a"));
+        startRemovedRelay(original, SINGLE_REGION, false, false);
+        List<Topology> results = startPolling(original);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        startNode("c", original, new SimulatedDisk()).observeCatalog(createCatalog(20, 1, moved));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(results).containsOnly(moved);
+    }
+
+    @Test
+    void endsThePollAfterTheTimeoutIfASecondRemovedRegionHasStopped() {
+        Topology original = new Topology("east", List.of(OLD_LOG_NODE, RELAY, createNodeSpec("c", "west", Role.RELAY)));
+        startRemovedRelay(original, SINGLE_REGION, false, false);
+        List<Topology> results = startPolling(original);
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(results).containsOnly(SINGLE_REGION);
+    }
+
     /** With {@code holdsWrites}, the topology without b may be that of an abandoned restore. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

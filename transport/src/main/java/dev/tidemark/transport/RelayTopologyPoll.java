@@ -37,26 +37,37 @@ public final class RelayTopologyPoll {
 
     /**
      * Sends the outstanding requests. Returns the newest topology of this node's history, which may lack this node, once every other
-     * region of that topology has answered: a removed relay has missed the later changes. After {@link #ALL_REGIONS_TIMEOUT}, one or two suffice. A disk that names no other region may be older than those of
+     * region of that topology and of the stored one has answered: a removed relay has missed the later changes. After {@link #ALL_REGIONS_TIMEOUT}, one or two suffice. A disk that names no other region may be older than those of
      * the configuration file, which must then all answer.
      */
     public Optional<Topology> pollTopology() {
         long nowNanos = context.loop().getNanoTime();
         startNanos = Objects.requireNonNullElse(startNanos, nowNanos);
         Topology topology = findNewestSnapshot().topology();
-        List<List<String>> knownSets = topology.listRegions().stream()
+        List<List<String>> knownSets = listOtherVotingSets(topology);
+        List<List<String>> requiredSets = Stream.concat(
+                        knownSets.stream(), context.membership().listUnknownVotingSets().stream())
+                .toList();
+        // A region that the newest answer lacks may have been added again since.
+        List<List<String>> votingSets = Stream.concat(
+                        requiredSets.stream(),
+                        listOtherVotingSets(context.membership().getSnapshot().topology()).stream())
+                .distinct()
+                .toList();
+        int requiredRegionCount = knownSets.size() >= MIN_REGION_COUNT_FOR_TWO_ANSWERS ? 2 : 1;
+        boolean answered = nowNanos - startNanos < ALL_REGIONS_TIMEOUT.toNanos()
+                ? votingSets.stream().allMatch(this::hasQuorum)
+                : requiredSets.stream().allMatch(this::hasQuorum)
+                        || knownSets.stream().filter(this::hasQuorum).count() >= requiredRegionCount;
+        votingSets.forEach(relays -> sendRequests(relays, votingSets));
+        return answered ? Optional.of(topology) : Optional.empty();
+    }
+
+    private List<List<String>> listOtherVotingSets(Topology topology) {
+        return topology.listRegions().stream()
                 .filter(region -> !region.equals(context.node().region()))
                 .map(topology::listVotingRelays)
                 .toList();
-        List<List<String>> votingSets = Stream.concat(
-                        knownSets.stream(), context.membership().listUnknownVotingSets().stream())
-                .toList();
-        int requiredRegionCount = knownSets.size() >= MIN_REGION_COUNT_FOR_TWO_ANSWERS ? 2 : 1;
-        boolean answered = votingSets.stream().allMatch(this::hasQuorum)
-                || (nowNanos - startNanos >= ALL_REGIONS_TIMEOUT.toNanos()
-                        && knownSets.stream().filter(this::hasQuorum).count() >= requiredRegionCount);
-        votingSets.forEach(relays -> sendRequests(relays, votingSets));
-        return answered ? Optional.of(topology) : Optional.empty();
     }
 
     private Snapshot findNewestSnapshot() {
