@@ -19,7 +19,15 @@ A variant of it with `restore --skip-exports` and two removed members showed a w
 
 **Cost.** A member of the backup that was removed since counts as down from the first report, until `cluster remove` or `cluster add`. That includes a name which `--replace-topology` reuses. A `cluster add` before that report changes nothing, and must be repeated.
 
-**Still open.** A region that is cut off during the re-seed reports nothing, so names that only it knows are forgotten. `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` is the expected failure.
-Left to try: a relay keeps the revoked names of a superseded catalog on its disk, and reports them until home confirms them. The members that a restore may need are [923](923-removed-node-keeps-access.md).
+**Third fix.** A region that was cut off during the re-seed reported no names, so those that only it knew were forgotten. Its relays' logs pass to the new history at once, but its read point stays in the lost one until the backfill ends,
+and the register keeps that point's catalog on disk. So each report of a superseded point now has the names that this catalog has revoked, and the leader merges them with the position of the point.
+No format changes, and nothing is added to the reports of a current region. `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` and `ServedHistoryTest.reportsTheRevocationsAtAPointThatAReseedHasSuperseded` fail without the fix.
+It has not run on real processes.
 
-**Second reading,** by an independent model tester: a cheaper partial fix is to keep `removedNodes` in the report of a superseded link, and to merge those too. It would widen [1850](1850-lagging-region-revokes-added-member.md) unless reports also have the admissions.
+| rejected | why |
+| --- | --- |
+| A file of revoked names on each relay, until home confirms them | A new format and a confirmation, for what the register already stores. |
+| The names of the relay's last catalog, as in a mismatch | The gap replaces that catalog, perhaps before the first report. |
+
+**Its limits.** Nobody can act on a name before a region that knows it reconnects, and a revocation that the region had received but not served is still forgotten. If the exports were skipped, such a region can also cause [1850](1850-lagging-region-revokes-added-member.md), which costs availability only.
+The members that a restore may need are [923](923-removed-node-keeps-access.md).

@@ -11,13 +11,13 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-30 bugs are open:
+29 bugs are open:
 
 | class | open |
 | --- | --- |
 | loss | 501, 880 |
 | wrong | 285, 288, 296, 297, 860, 1140, 1602 |
-| leak | 923, 1290, 1591, 1721 |
+| leak | 923, 1290, 1721 |
 | crash | 1521 |
 | stall | 67, 75, 77, 81, 151, 924, 948, 1803, 1850 |
 | promise | 84, 257, 304, 701, 821, 981, 1724 |
@@ -33,7 +33,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 **What is left to try.** Each bug's entry has the design.
 
 - Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948 and 1140, and for the cores of 297, 501, 701 and 860.
-- A fix is left to try for the wrong answer 1602, and for the leaks 923, 1290 and 1591. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
+- A fix is left to try for the wrong answer 1602, and for the leaks 923 and 1290. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
 - No second reader has judged the remainder of 1721, or that of 860 during a write hold and in a removed region.
 - No fix has been tried for 257, 821, 981 and 1724, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
 
@@ -680,7 +680,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1572](1572-recover-names-region-without-export.md) | fixed | promise | `recover` names no step that works if only a gateway has served the lost writes. | RecoverCommandTest |
 | [1573](1573-recovered-indexes-share-uuid.md) | fixed | loss | The indexes that one recovery copies have the same uuid, so after their deletion a purge removes another index. | CatalogRecoveryTest |
 | [1590](1590-emptied-node-spreads-abandoned-restore.md) | fixed | stall | A node that starts empty during the hold makes an abandoned restore fence the intact home. | TopologyGossipTest, VersionGateTest, `operator_emptied_gateway_spreads_abandoned_restore` |
-| [1591](1591-skipped-exports-forget-revocations.md) | open | leak | A restore without its exports returns access to revoked nodes. Remaining: for names that only a region knows that is unreachable until the re-seed. | RestoredRevocationTest; fixed part: `security_skipped_exports_forget_revocations` |
+| [1591](1591-skipped-exports-forget-revocations.md) | fixed | leak | A restore without its exports returns access to revoked nodes. | RestoredRevocationTest, ServedHistoryTest, `security_skipped_exports_forget_revocations` |
 | [1600](1600-load-drops-reverting-write.md) | fixed | loss | `load` silently drops a write of the old home that gave a field its earlier value. | DocumentHistoryTest |
 | [1601](1601-load-drops-increment-before-different-versions.md) | fixed | loss | `load` silently drops an equal increment if the homes' external versions differ. | DocumentHistoryTest |
 | [1602](1602-recovered-put-blocks-versioned-delete.md) | open | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. Remaining: one with an unversioned attribute update since the upgrade. | `upgrade_recovered_put_blocks_versioned_delete --counter`; fixed part: WriteRulesTest, LogNodeExportTest, `upgrade_recovered_put_blocks_versioned_delete` |

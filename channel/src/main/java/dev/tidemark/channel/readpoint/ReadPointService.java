@@ -17,6 +17,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
@@ -32,6 +33,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -582,8 +584,8 @@ public final class ReadPointService implements RelayObserver {
         LinkStatus link = linkStatus.get();
         Tick point = Tick.selectNewer(getPublishedTick(), observed.tick());
         Map<String, Integer> generations = new TreeMap<>();
-        for (IndexMetadata index :
-                store.findCatalog(point.catalogSeqNo()).map(Catalog::indexes).orElse(List.of())) {
+        Optional<Catalog> catalog = store.findCatalog(point.catalogSeqNo());
+        for (IndexMetadata index : catalog.map(Catalog::indexes).orElse(List.of())) {
             generations.put(index.name(), index.getActiveGeneration(region).publicNumber());
         }
         Map<String, List<ReplicaStatus>> replicasByNode = replicas.getLiveReplicasByNode();
@@ -596,7 +598,11 @@ public final class ReadPointService implements RelayObserver {
                 observed.findLagMs(loop.getNanoTime()),
                 generations,
                 link.withHistoryMismatch(
-                                historyMismatch || (link.historyMismatch() && !homeReachable), isSuperseded(point))
+                                historyMismatch || (link.historyMismatch() && !homeReachable),
+                                isSuperseded(point),
+                                catalog.map(Catalog::topology)
+                                        .map(Topology::removedNodes)
+                                        .orElse(List.of()))
                         .addCopyingNodes(readiness.listCopyingLogNodes()),
                 replicasByNode,
                 readiness.listUnavailableNodes(replicas::isLiveWithWorkingDisk));

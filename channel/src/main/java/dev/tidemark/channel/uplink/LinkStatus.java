@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
  * @param syncedSeqNo the end of the received prefix that is durable, which the read point waits for
  * @param copyingRelays the voting relays, and in a region's status also its log nodes, that still copy the retained log from a peer; release 0.4.0 omits it
- * @param removedNodes the revoked names in the relay's last catalog; in a region's status, only during a mismatch
+ * @param removedNodes the revoked names in the relay's last catalog; in a region's status, only during a mismatch, and during a re-seed those at the read point
  */
 public record LinkStatus(
         @Nullable String parentNode,
@@ -85,7 +85,8 @@ public record LinkStatus(
                 removedNodes);
     }
 
-    public LinkStatus withHistoryMismatch(boolean conflicting, boolean superseded) {
+    /** {@code pointRemovedNodes} are the revoked names at the read point, which stays in a superseded history longer than the relay's log. */
+    public LinkStatus withHistoryMismatch(boolean conflicting, boolean superseded, List<String> pointRemovedNodes) {
         return new LinkStatus(
                 parentNode,
                 parentRegion,
@@ -98,6 +99,6 @@ public record LinkStatus(
                 superseded && !conflicting,
                 syncedSeqNo,
                 copyingRelays,
-                conflicting ? removedNodes : List.of());
+                conflicting ? removedNodes : superseded ? pointRemovedNodes : List.of());
     }
 }

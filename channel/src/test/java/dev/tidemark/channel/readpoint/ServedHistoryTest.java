@@ -51,6 +51,22 @@ class ServedHistoryTest {
         assertThat(region.reportedStatuses.getLast().link().historyMismatch()).isFalse();
     }
 
+    @Test
+    void reportsTheRevocationsAtAPointThatAReseedHasSuperseded() {
+        region.catalog = region.catalog.withTopology(region.catalog.topology().withRemovedNodes(List.of("retired-1")));
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.reportedStatuses.getLast().link().removedNodes()).isEmpty();
+
+        region.homeHistory =
+                region.homeHistory.withReseedSeqNo(region.getCommittedTick().seqNo() + 1_000_000);
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.reportedStatuses.getLast().link().reseeding()).isTrue();
+        assertThat(region.reportedStatuses.getLast().link().removedNodes()).containsExactly("retired-1");
+    }
+
     /** Only index-1 knows the lost history. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -316,15 +316,14 @@ final class Leader {
             regions.recordPoint(status);
         }
         lostWriteDetector.maybeBeginHold();
-        if (status.link().needsReseed()) {
+        if (status.link().historyMismatch()) {
             CatalogEditor editor = catalogService.createEditor();
             // A restored log node may still be starting, so only an operator's command revokes one.
             planChange(region, () -> createReseedPlanner(List.of()).repeatRevocations(editor, editor.catalog()))
                     .ifPresent(next -> catalogService.changeCatalog(_ -> next));
-            return;
         }
         // The positions of another history say nothing about this one.
-        if (status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
+        if (status.link().needsReseed() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
             return;
         }
         CatalogEditor editor = catalogService.createEditor();

@@ -55,6 +55,15 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId, long clockSeqNo,
         for (LinkStatus link : streamMismatchedLinks(editor).toList()) {
             link.removedNodes().forEach(name -> lostSeqNosByNode.merge(name, link.receivedSeqNo(), Math::max));
         }
+        // A region that was unreachable during the re-seed has reported no mismatch.
+        for (RegionStatus status : statuses) {
+            if (status.link().reseeding()) {
+                status.link()
+                        .removedNodes()
+                        .forEach(name ->
+                                lostSeqNosByNode.merge(name, status.point().seqNo(), Math::max));
+            }
+        }
         return new RevocationMerge(editor, lostSeqNosByNode).revokeNodes(next, _ -> true, workingLogNodes);
     }
 

@@ -119,16 +119,26 @@ class RestoredRevocationTest {
         assertThat(getTopology().removedNodes()).containsExactly("eu-9");
     }
 
-    /** An expected failure: a relay whose history a re-seed has superseded reports no names. Once it passes, keep only the inner assertion. */
-    @Test
-    void repeatsTheRevocationsOfARegionThatMissedTheReseed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsTheRevocationsOfARegionThatMissedTheReseed(boolean isAddedAgain) {
+        Tick lostPoint = new Tick(home.getApplied().seqNo(), 1, 1);
         reportMismatch(List.of(), 500);
-        home.call(new ReseedRequest());
-        sendReport(createLink(REMOVED_NODES, 600).withHistoryMismatch(false, true));
-        List<String> removedNodes = getTopology().removedNodes();
+        long reseedSeqNo = home.call(new ReseedRequest()).catalog().seqNo();
+        // The relay's log already has the new history, and only its read point is in the lost one.
+        LinkStatus link = new LinkStatus(
+                null, "us", List.of(), reseedSeqNo, 0, 0, 0, true, true, reseedSeqNo, List.of(), REMOVED_NODES);
+        var report =
+                new RegionReport(new RegionStatus("eu", "eu-1", lostPoint, null, Map.of(), link, Map.of(), List.of()));
 
-        assertThatThrownBy(() -> assertThat(removedNodes).isEqualTo(REMOVED_NODES))
-                .isInstanceOf(AssertionError.class);
+        home.call(report);
+        assertThat(getTopology().removedNodes()).isEqualTo(REMOVED_NODES);
+
+        if (isAddedAgain) {
+            home.call(new AddNodesRequest(List.of(getTopology().getNode("eu-3"))));
+        }
+        home.call(report);
+        assertThat(getTopology().isRemoved("eu-3")).isEqualTo(!isAddedAgain);
     }
 
     @ParameterizedTest
