@@ -47,14 +47,24 @@ public record RevocationMerge(CatalogEditor editor, Map<String, Long> lostSeqNos
         return restoreSeqNo > 0 && seqNo >= restoreSeqNo && !isUnused;
     }
 
-    /** The restore may run on any of its log nodes, and a region needs any two of its voting relays. */
+    /** Home needs a majority of working log nodes, and a region needs any two of its voting relays. */
     private boolean mayNeedMember(NodeSpec node, List<String> workingLogNodes) {
         Topology topology = editor.catalog().topology();
         List<String> removedVoters = topology.listVotingRelays(node.region()).stream()
-                .filter(name -> topology.isRemoved(name) || (lostSeqNosByNode.containsKey(name) && !isAddedAgain(name)))
+                .filter(this::isRevoked)
                 .toList();
+        long remainingCount =
+                workingLogNodes.stream().filter(name -> !isRevoked(name)).count();
+        boolean othersAreMajority = 2 * remainingCount
+                > Math.max(workingLogNodes.size(), topology.listLogNodes().size());
         boolean mayServeLog = topology.servesAs(node, Role.LOG)
-                && (workingLogNodes.isEmpty() || workingLogNodes.contains(node.name()));
+                && (workingLogNodes.isEmpty() || (workingLogNodes.contains(node.name()) && !othersAreMajority));
         return mayServeLog || (removedVoters.size() > 1 && removedVoters.contains(node.name()));
+    }
+
+    /** Returns whether home or the lost history has revoked {@code name}. */
+    private boolean isRevoked(String name) {
+        return editor.catalog().topology().isRemoved(name)
+                || (lostSeqNosByNode.containsKey(name) && !isAddedAgain(name));
     }
 }

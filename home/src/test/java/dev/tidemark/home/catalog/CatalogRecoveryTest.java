@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -332,6 +333,16 @@ class CatalogRecoveryTest {
                 .isSameAs(home);
     }
 
+    @ParameterizedTest
+    @CsvSource({"us-1, us-1", "us-1 us-3, ''"})
+    void revokesWorkingLogNodesOnlyIfTheOthersAreAMajority(String removedNames, String expectedNames) {
+        survivor = survivor.withTopology(survivor.topology().withRemovedNodes(List.of(removedNames.split(" "))));
+
+        Catalog merged = createRecovery().repeatRevocations(home, List.of("us-1", "us-2", "us-3"));
+
+        assertThat(String.join(" ", merged.topology().removedNodes())).isEqualTo(expectedNames);
+    }
+
     /** An expected failure: the operator may have to start those relays, so they regain access. Once it passes, keep only the inner assertion. */
     @Test
     void repeatsTheRemovalOfTwoVotingRelays() {
@@ -355,9 +366,9 @@ class CatalogRecoveryTest {
         assertThat(mergeRemovals("eu-2")).containsExactly("eu-1");
     }
 
-    /** An expected failure: the restored group works on us-1, which so regains access. Once it passes, keep only the inner assertion. */
+    /** An expected failure: the restored group has no majority without us-1, which so regains access. Once it passes, keep only the inner assertion. */
     @Test
-    void repeatsTheRemovalOfAWorkingLogNode() {
+    void repeatsTheRemovalOfALogNodeThatTheMajorityNeeds() {
         List<String> removedNodes = mergeRemovals("us-1");
 
         assertThatThrownBy(() -> assertThat(removedNodes).contains("us-1")).isInstanceOf(AssertionError.class);
