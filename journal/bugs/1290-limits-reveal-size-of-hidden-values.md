@@ -1,6 +1,6 @@
 # 1290. The status of an update reveals the size and presence of hidden values
 
-**Found by** reading, during the fix of [922](922-script-error-reveals-hidden-number.md). **Open for hidden values above about a quarter of the limit on a document.**
+**Found by** reading, during the fix of [922](922-script-error-reveals-hidden-number.md). **Open for the fraction of a hidden integer.**
 
 **How it showed.** A `write` key padded a document with an update, and bisected the length at which that got 400. This yielded the total length of the hidden values. If the refused update also overwrote a hidden key, it yielded whether that key exists, and the length of its value.
 Two refusals also told that a hidden key exists: that of half a geo point, and that of a null beside a longer dotted key. Increments moved the unindexed digits of a hidden number into the index.
@@ -26,7 +26,7 @@ Each of its updates is split and matched against the patterns once more; not mea
 
 **Hidden searchable numbers.** Their literals counted as visible, so padding found the length of `1.23456` in a `long`, or of a malformed string. They now count as every other hidden value. So they take part in the shares, and an array of them above its share gets 403.
 
-**What remains.** If an index operation or `admin` has stored over about a quarter of the limit (256 KiB by default) in hidden values and white space, padding still finds their length. An increment across zero shows whether a hidden integer field has a fraction.
+**What remained in 0.5.0.** If an index operation or `admin` has stored over about a quarter of the limit (256 KiB by default) in hidden values and white space, padding still finds their length. An increment across zero shows whether a hidden integer field has a fraction.
 
 **Why no rule closes it** (a second reader has refuted this for the length; see below). Take two documents with the same visible fields: one without hidden values, and one that a hidden value fills to the limit. An update that adds a visible field must have one status for both. There are three ways:
 
@@ -51,4 +51,25 @@ The work is in the rest: the heap budgets must allow for 1.75 L, nodes of an ear
 *For the fraction, the conclusion holds, but one option is missing.* The indexed value is public, so a refusal may depend on it. Refusing an increment whose indexed value reaches or crosses 0 from below, or crosses it from above, ends the example, and keeps counters that stay at or above 0.
 It does not close the leak: `-0.5` and `0` are both indexed as 0, and plus 1 as 0 and 1. Closing that refuses the first increment of every counter. Refusing fractions in new documents would not cover the stored ones.
 
-**Tests.** `ScriptedUpdateTest`: `hasOneStatusWhateverTheSizeOfAHiddenValue`, `judgesAnUpdateOfAHiddenFieldWithoutTheDocument` and `revealsNoHiddenKeyByRefusingANullAtItsPrefix`. `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` is expected to fail.
+**Tests.** `ScriptedUpdateTest`: `hasOneStatusWhateverTheSizeOfAHiddenValue`, `judgesAnUpdateOfAHiddenFieldWithoutTheDocument` and `revealsNoHiddenKeyByRefusingANullAtItsPrefix`.
+
+## The fix of the length in 0.6.0
+
+It is the second reader's design (`DocumentLengthLimits`). From cluster version 0.6, a restricted update has no limit on the total below 2 L, which it cannot reach.
+
+| write | limit |
+| --- | --- |
+| An index operation, an upsert, or an update by `admin` of a document within L | L, as before |
+| A restricted update | The shares, so at most 1.75 L |
+| An update by `admin` of a document above L | 2 L, and its hidden part may not grow beyond L |
+| A row of an export | 2 L |
+
+The work found a second channel. Within 32 bytes per field of L, an attribute update became a put, which the change feed shows. In an index that hides fields, that margin now lies below 2 L.
+A script stopped at the first statement whose result exceeded L, and relied on the later refusal. It now stops at 2 L, or it would have saved a partial result.
+
+**Cost.** One comparison per write. A document of such an index can have 1.75 MB under the default limit. A gateway already accepted updates of over 2 L, and the index nodes' budgets do not use the setting.
+
+**Tests.** `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` and `letsAdminUpdateAndLoadADocumentAboveTheLimitButNotGrowItsHiddenValues` fail without the fix. It has not run on real processes.
+
+**What remains.** The fraction, for which the second reader found no fix; `indexesOneSumWhateverTheFractionOfAHiddenInteger` is the expected failure.
+The length still shows if the setting exceeds about 8.5 MB, because a Raft entry holds 15 MB, if the setting was lowered, or if a rebuild hides further fields of a document that is already above L.

@@ -32,8 +32,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 **What is left to try.** Each bug's entry has the design.
 
-- Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948 and 1140, and for the cores of 297, 501, 701 and 860.
-- A fix is left to try for the wrong answer 1602, and for the leaks 923 and 1290. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
+- Second readers upheld the arguments that no fix is possible for what remains of 285, 288, 296, 880, 924, 948, 1140 and 1290, and for the cores of 297, 501, 701 and 860.
+- A fix is left to try for the wrong answer 1602, and for the leak 923. So is one for 1521 and 1850, and for reads by id under 75 and 77. 67, 151 and 1803 are trade-offs.
 - No second reader has judged the remainder of 1721, or that of 860 during a write hold and in a removed region.
 - No fix has been tried for 257, 821, 981 and 1724, nor a further one for 304. The proposal for 81 and 84 failed in a model of flow control.
 
@@ -621,7 +621,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1261](1261-second-load-reverts-later-write.md) | fixed | loss | After a load without the directories of `recover`, the next one merges a row again over a later write. | BackupIT |
 | [1280](1280-load-converts-for-rebuild-target.md) | fixed | wrong | During a rebuild from `keyword` to a number, `load` alters the text. | SourceConverterTest |
 | [1281](1281-load-rejects-point-and-nested-columns.md) | fixed | promise | `load` rejects every CSV row with columns of a `geo_point` or a `nested` field. | SourceConverterTest |
-| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. Remaining: hidden values above about a quarter of `limits.max_document_bytes`, and whether a hidden integer has a fraction. | ScriptedUpdateTest |
+| [1290](1290-limits-reveal-size-of-hidden-values.md) | open | leak | The status of an update tells a `write` key the total size of a document's hidden values, and whether some hidden keys exist. Remaining: an increment across zero shows whether a hidden integer has a fraction. | ScriptedUpdateTest |
 | [1310](1310-paced-feed-stays-throttled.md) | fixed | stall | After an overload, a paced feed keeps getting 429 while searches queue. | FlowControlTest |
 | [1340](1340-second-load-reverts-later-write.md) | fixed | loss | The second load that `load` advises applies a row again, over a later write. The same as 1261. | BackupIT |
 | [1341](1341-restarted-region-refuses-reads-during-hold.md) | fixed | stall | Caused by the fix of 860: a region that restarts without its markers answers 503 for the whole write hold. | `readpoint_power_loss_during_hold_stops_reads` |

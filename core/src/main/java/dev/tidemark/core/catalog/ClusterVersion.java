@@ -54,4 +54,9 @@ public enum ClusterVersion {
     public boolean isAtLeast(ClusterVersion other) {
         return number >= other.number;
     }
+
+    /** Returns whether a stored document may exceed {@code limits.max_document_bytes}. Release 0.5.0 could neither update nor load it. */
+    public boolean allowsOversizedDocuments() {
+        return isAtLeast(V0_6);
+    }
 }

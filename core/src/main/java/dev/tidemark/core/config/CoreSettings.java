@@ -20,6 +20,10 @@ public final class CoreSettings {
     public static final Setting<Integer> DEFAULT_SHARD_COUNT = Setting.ofInt("index.number_of_shards", 1, 1);
     public static final Setting<Integer> DEFAULT_REPLICA_COUNT = Setting.ofInt("index.number_of_replicas", 1, 0);
     public static final Setting<Long> MAX_DOCUMENT_BYTES = Setting.ofBytes("limits.max_document_bytes", "1mb");
+
+    /** A stored document has at most this multiple of {@link #MAX_DOCUMENT_BYTES}, which its hidden values may exceed together with later updates. */
+    public static final int STORED_DOCUMENT_FACTOR = 2;
+
     public static final Setting<Long> MAX_REQUEST_BYTES = Setting.ofBytes("limits.max_request_bytes", "100mb");
     public static final Setting<Integer> MAX_ID_BYTES = Setting.ofInt("limits.max_id_bytes", 512, 1, 65_536);
     public static final Setting<Integer> MAX_RESULT_WINDOW = Setting.ofInt("limits.max_result_window", 10_000, 1);

@@ -186,10 +186,12 @@ final class WriteItemBuilder {
         if (length == 0 && type != WriteOperation.Type.DELETE) {
             throw new ApiException(400, "parse_exception", "request body is required");
         }
-        // An update may carry both a partial document and an upsert document.
+        // An update may carry both a partial document and an upsert document. An exported row may be any stored
+        // document.
+        boolean isExportedRow = allowRecreate && ifMaxSeqNo != null;
         long maxBytes = type == WriteOperation.Type.UPDATE
                 ? 2 * limits.maxDocumentBytes() + UPDATE_ENVELOPE_BYTES
-                : limits.maxDocumentBytes();
+                : limits.maxDocumentBytes() * (isExportedRow ? CoreSettings.STORED_DOCUMENT_FACTOR : 1);
         if (length > maxBytes) {
             throw ApiException.illegalArgument("the document of [" + length + "] bytes exceeds ["
                     + CoreSettings.MAX_DOCUMENT_BYTES.key() + "] of [" + limits.maxDocumentBytes() + "] bytes");

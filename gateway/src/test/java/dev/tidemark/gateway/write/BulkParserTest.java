@@ -155,6 +155,13 @@ class BulkParserTest {
     }
 
     @Example
+    void acceptsAnExportedRowOfTwiceTheLimit() {
+        String action = "{\"index\":{\"_id\":\"a\",\"allow_recreate\":true,\"if_max_seq_no\":1}}\n";
+        List<WriteItem> items = parseBulk(action + "1".repeat(512) + "\n" + action + "1".repeat(513) + "\n");
+        assertThat(items).extracting(item -> item.error() == null).containsExactly(true, false);
+    }
+
+    @Example
     void generatesDistinctIds() {
         assertThat(parseBulk("{\"index\":{}}\n{}\n".repeat(1_000)))
                 .extracting(WriteItem::id)

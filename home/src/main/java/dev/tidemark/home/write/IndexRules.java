@@ -1,6 +1,7 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.WrittenPaths;
@@ -47,13 +48,13 @@ final class IndexRules {
     private final MappedPath rootPath;
     private final AttributeRules attributeRules;
     private final long newestGenerationSeqNo;
-    private final long maxDocumentBytes;
+    private final DocumentLengthLimits lengthLimits;
     private final int maxNestingDepth;
     private final boolean hidesFields;
     private final @Nullable RestrictedUpdateLimits restrictedLimits;
     private final boolean hasIndependentMembers;
 
-    IndexRules(IndexMetadata index, Settings settings) {
+    IndexRules(IndexMetadata index, Settings settings, ClusterVersion clusterVersion) {
         indexId = index.id();
         writtenPaths = index.writtenPaths();
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
@@ -65,19 +66,22 @@ final class IndexRules {
                 .toList();
         rootPath = MappedPath.createRoot(rules.stream().map(SchemaRule::schema).toList());
         hasIndependentMembers = rootPath.getGenerations().stream().allMatch(SourceMappings::hasIndependentMembers);
-        maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
+        lengthLimits = DocumentLengthLimits.create(settings, clusterVersion);
+        hidesFields = SourceErrorRedaction.isRequired(index);
         attributeRules = new AttributeRules(
                 rules.stream().map(rule -> rule.schema().getAttributeFields()).toList(),
                 Schema.of(index.getCurrentGeneration().layout()).getAttributeFields(),
-                maxDocumentBytes);
+                // The change feed shows an attribute update as such, so that must not depend on a hidden length.
+                hidesFields ? lengthLimits.maxStoredBytes() : lengthLimits.maxBytes());
         newestGenerationSeqNo = index.generations().stream()
                 .mapToLong(Generation::beginSeqNo)
                 .max()
                 .orElseThrow();
 
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
-        hidesFields = SourceErrorRedaction.isRequired(index);
-        restrictedLimits = hidesFields ? new RestrictedUpdateLimits(rootPath.getGenerations(), maxDocumentBytes) : null;
+
+        restrictedLimits =
+                hidesFields ? new RestrictedUpdateLimits(rootPath.getGenerations(), lengthLimits.maxBytes()) : null;
     }
 
     long getIndexId() {
@@ -96,7 +100,8 @@ final class IndexRules {
      * Throws status 400 unless {@code source} is within the limits, and every generation in use can index it. Returns the highest
      * cost under those generations.
      */
-    IndexingCost validateSource(String id, byte[] source, SourceChecks checks) {
+    IndexingCost validateSource(String id, byte[] source, boolean isExportedRow, SourceChecks checks) {
+        checkLength(id, source, lengthLimits.selectPutLimit(isExportedRow));
         return validateMembers(id, source, source, null, checks);
     }
 
@@ -133,6 +138,7 @@ final class IndexRules {
         return checks.runEdit(
                 new SourceChecks.EditKey(rules, ByteBuffer.wrap(updateBody), restricted, ByteBuffer.wrap(source)),
                 edit.countRepeatedBytes(source.length) > MAX_QUICK_REPEATED_BYTES
+                        || source.length > lengthLimits.maxBytes()
                         || (restricted && getRestrictedLimits().mayExceedVisibleLimit(source.length + suppliedBytes)),
                 maxMemberCount -> {
                     // A script also fails if the result of an earlier statement is too long.
@@ -142,6 +148,8 @@ final class IndexRules {
                     SourceMerger.Merged merged = edit.applyTo(source, this, maxMemberCount);
                     if (restricted) {
                         getRestrictedLimits().checkVisibleLength(merged.source(), 0);
+                    } else if (hidesFields && source.length > lengthLimits.maxBytes()) {
+                        getRestrictedLimits().checkHiddenGrowth(source, merged.source());
                     }
                     if (!merged.changed() || Arrays.equals(merged.source(), source)) {
                         checkRepeatedClear(edit, source, maxMemberCount);
@@ -229,8 +237,9 @@ final class IndexRules {
         return hidesFields;
     }
 
+    /** Returns whether no write can store {@code source}. */
     boolean exceedsMaxLength(byte[] source) {
-        return source.length > maxDocumentBytes;
+        return source.length > lengthLimits.maxStoredBytes();
     }
 
     /** Returns whether {@link #validateMerged} must check an attribute update of {@code base}. */
@@ -254,8 +263,14 @@ final class IndexRules {
 
     /** As {@link #validateSource} for the result of applying {@code edit} to {@code base}. */
     IndexingCost validateMerged(
-            String id, SourceMerger.Merged merged, SourceEdit edit, DocumentState base, SourceChecks checks) {
-        checkLength(id, merged.source());
+            String id,
+            SourceMerger.Merged merged,
+            SourceEdit edit,
+            DocumentState base,
+            boolean restricted,
+            SourceChecks checks) {
+        checkLength(
+                id, merged.source(), lengthLimits.selectUpdateLimit(Objects.requireNonNull(base.source()), restricted));
         byte[] patch = edit.buildSuppliedValues();
         // A source that is newer than every generation has passed all of them. A member that was merged depends on both
         // sides.
@@ -274,7 +289,7 @@ final class IndexRules {
 
     private boolean isCausedByPatch(ApiException failure, String id, byte[] patch, SourceChecks checks) {
         try {
-            validateSource(id, patch, checks);
+            validateSource(id, patch, false, checks);
             return false;
         } catch (ApiException e) {
             return e.getReason().equals(failure.getReason());
@@ -303,18 +318,17 @@ final class IndexRules {
         }
     }
 
-    private void checkLength(String id, byte[] source) {
-        if (exceedsMaxLength(source)) {
+    private void checkLength(String id, byte[] source, long maxBytes) {
+        if (source.length > maxBytes) {
             // The length of a merged source includes its hidden values.
             String length = hidesFields ? "is" : "has " + source.length + " bytes,";
             throw ApiException.illegalArgument("document [" + id + "] " + length + " over the limit of "
-                    + maxDocumentBytes + " (setting [limits.max_document_bytes])");
+                    + lengthLimits.maxBytes() + " (setting [limits.max_document_bytes])");
         }
     }
 
     private IndexingCost validateMembers(
             String id, byte[] source, byte[] changedMembers, @Nullable Update update, SourceChecks checks) {
-        checkLength(id, source);
         return checks.runCheck(
                 new SourceChecks.Key(rules, id, ByteBuffer.wrap(source), ByteBuffer.wrap(changedMembers), update),
                 () -> {

@@ -58,7 +58,7 @@ public final class ParsedWrite {
         key = new DocumentKey(index.getIndexId(), operation.id());
         this.checks = checks;
         bodyCost = operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE
-                ? index.validateSource(operation.id(), operation.body(), checks)
+                ? index.validateSource(operation.id(), operation.body(), condition.isFromLoad(), checks)
                 : IndexingCost.ZERO;
     }
 
@@ -210,7 +210,7 @@ public final class ParsedWrite {
                     ? index.applyEdit(body.edit(), operation.body(), restricted, body.upsert(), checks)
                             .source()
                     : body.upsert();
-            IndexingCost cost = index.validateSource(key.id(), source, checks);
+            IndexingCost cost = index.validateSource(key.id(), source, false, checks);
             return createChange(Outcome.CREATED, computeVersions(current), source, null, cost);
         }
         checkSeqNo(current);
@@ -249,7 +249,7 @@ public final class ParsedWrite {
                 ? null
                 : findAttributeUpdate(current, merged.source());
         IndexingCost cost = attributes == null || index.needsValidation(current, attributes.patch())
-                ? index.validateMerged(key.id(), merged, body.edit(), current, checks)
+                ? index.validateMerged(key.id(), merged, body.edit(), current, restricted, checks)
                 : IndexingCost.ZERO;
         return createChange(Outcome.UPDATED, computeVersions(current), merged.source(), attributes, cost);
     }

@@ -13,13 +13,14 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * The limits on an update whose client may not see the hidden fields of its index. Such a client could pad a document up to
- * {@code limits.max_document_bytes}, and so measure the concealed values. These limits do not depend on those values, and keep a quarter
- * of that setting out of its reach: the visible members get half, and the concealed paths that the definition names share a quarter.
+ * {@code limits.max_document_bytes}, and so measure the concealed values. These limits do not depend on those values, and replace
+ * that on the total length: the visible members get half of the setting, and the concealed paths that the definition names share a quarter.
  * Lengths omit white space, which such an update cannot store. Immutable.
  */
 final class RestrictedUpdateLimits {
     private final List<SourceMappings> generations;
     private final Set<String> namedPaths = new HashSet<>();
+    private final long maxDocumentBytes;
     private final long maxVisibleBytes;
     private final long maxBytesPerPath;
 
@@ -31,6 +32,7 @@ final class RestrictedUpdateLimits {
             }
         });
         namedPaths.removeIf(path -> !isConcealed(path));
+        this.maxDocumentBytes = maxDocumentBytes;
         maxVisibleBytes = maxDocumentBytes / 2;
         maxBytesPerPath = maxDocumentBytes / 4 / Math.max(1, namedPaths.size());
     }
@@ -60,12 +62,24 @@ final class RestrictedUpdateLimits {
     /** Throws status 400 if the visible members of {@code source} and {@code addedByteCount} exceed their limit. */
     void checkVisibleLength(byte[] source, long addedByteCount) {
         if (mayExceedVisibleLimit(source.length + addedByteCount)
-                && new VisibleByteCounter(Long.MAX_VALUE, (_, _) -> {}).countBytes(source) + addedByteCount
-                        > maxVisibleBytes) {
+                && countVisibleBytes(source) + addedByteCount > maxVisibleBytes) {
             throw ApiException.illegalArgument("an update in an index that hides fields needs an API key with the role"
                     + " [admin] if the visible fields exceed " + maxVisibleBytes
                     + " bytes, half of the setting [limits.max_document_bytes]; or send the whole document");
         }
+    }
+
+    /** Throws status 400 if the hidden values grow beyond the limit on a document. A restricted update could then meet a limit on the total. */
+    void checkHiddenGrowth(byte[] source, byte[] result) {
+        long maxHiddenBytes = Math.max(maxDocumentBytes, source.length - countVisibleBytes(source));
+        if (result.length - countVisibleBytes(result) > maxHiddenBytes) {
+            throw ApiException.illegalArgument("the hidden fields of a document are over the limit of "
+                    + maxDocumentBytes + " bytes (setting [limits.max_document_bytes])");
+        }
+    }
+
+    private int countVisibleBytes(byte[] source) {
+        return new VisibleByteCounter(Long.MAX_VALUE, (_, _) -> {}).countBytes(source);
     }
 
     /** Counts the visible bytes of one source, and passes the path and length of each concealed member to {@code concealedSink}. */

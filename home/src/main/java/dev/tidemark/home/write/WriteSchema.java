@@ -61,7 +61,8 @@ public final class WriteSchema {
         return rules != null
                 ? rules
                 : rulesByIndexName.computeIfAbsent(
-                        indexName, _ -> new IndexRules(getWritableIndex(indexName), settings));
+                        indexName,
+                        _ -> new IndexRules(getWritableIndex(indexName), settings, catalog.clusterVersion()));
     }
 
     private IndexMetadata getWritableIndex(String indexName) {

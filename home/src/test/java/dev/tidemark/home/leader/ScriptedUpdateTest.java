@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.protocol.access.Access;
@@ -283,16 +284,68 @@ class ScriptedUpdateTest {
         }
     }
 
-    /** An expected failure: the limit on a document applies to its hidden values too. Once it passes, keep only the inner assertion. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'doc':{'padding':'%s'}}",
+                "{'script':{'source':'ctx._source.padding = params.p; ctx._source.views = 1','params':{'p':'%s'}}}"
+            })
+    void hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue(String bodyFormat) {
+        for (int length : List.of(1, 3 * MAX_DOCUMENT_BYTES / 4, MAX_DOCUMENT_BYTES - 30)) {
+            String source = "{'views':0,'secret':'" + "x".repeat(length) + "'}";
+
+            assertThat(padDocument(source, bodyFormat, MAX_DOCUMENT_BYTES / 3)).isEqualTo(200);
+            assertThat(home.getLastSource()).startsWith(bodyFormat.contains("script") ? "{'views':1" : "{'views':0");
+            assertThat(writeAs(Access.WRITE, createUpdate("a", "{'doc':{'views':10}}"))
+                            .getHttpStatus())
+                    .isEqualTo(200);
+            assertThat(getLastDocumentRecord()).isInstanceOf(DocumentRecord.Update.class);
+        }
+    }
+
     @Test
-    void hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue() {
-        Set<Integer> statuses = new HashSet<>();
-        for (int length : List.of(1, 3 * MAX_DOCUMENT_BYTES / 4)) {
-            String source = "{'secret':'" + "x".repeat(length) + "'}";
-            statuses.add(padDocument(source, "{'doc':{'padding':'%s'}}", MAX_DOCUMENT_BYTES / 3));
+    void letsAdminUpdateAndLoadADocumentAboveTheLimitButNotGrowItsHiddenValues() {
+        String secret = "x".repeat(MAX_DOCUMENT_BYTES - 30);
+        padDocument("{'secret':'" + secret + "'}", "{'doc':{'padding':'%s'}}", MAX_DOCUMENT_BYTES / 3);
+        String source = home.getLastSource();
+        var exportedRow =
+                new WriteCondition(WriteCondition.VersionType.EXTERNAL_GTE, 2L, null, null, Long.MAX_VALUE, true);
+
+        assertThat(home.write(
+                        createUpdate("a", "{'doc':{'state':'sold'}}"),
+                        createUpdate("a", "{'doc':{'secret':'" + secret + "x".repeat(100) + "'}}"),
+                        createUpdate("a", "{'doc':{'note':'" + secret + "'}}"),
+                        createIndexWrite("b", source),
+                        Writes.withCondition(createIndexWrite("b", source), exportedRow)))
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(200, 400, 400, 400, 201);
+    }
+
+    @Test
+    void storesNoDocumentAboveTheLimitWhileTheLeaderMayRunThePreviousRelease() {
+        SimulatedHome mixed = new SimulatedHome(1, Map.of("limits.max_document_bytes", "16kb"), ClusterVersion.V0_5);
+        mixed.createIndex(INDEX_NAME, "{'mappings':{'_source':{'excludes':['secret']}}}");
+        mixed.write(createIndexWrite("a", "{'secret':'" + "x".repeat(MAX_DOCUMENT_BYTES - 20) + "'}"));
+        WriteOperation update = createUpdate("a", "{'doc':{'padding':'" + "x".repeat(20) + "'}}");
+
+        assertThat(mixed.write(update.restrictToRole(Access.WRITE)).getFirst().getHttpStatus())
+                .isEqualTo(400);
+    }
+
+    /** An expected failure: 1 and 1.5 are both indexed as 1, but less 2 as -1 and 0. Once it passes, keep only the inner assertion. */
+    @Test
+    void indexesOneSumWhateverTheFractionOfAHiddenInteger() {
+        Set<Long> indexedValues = new HashSet<>();
+        for (String cost : List.of("1", "1.5")) {
+            home.write(createIndexWrite("a", "{'cost':" + cost + "}"));
+            writeAs(Access.WRITE, createUpdate("a", "{'script':'ctx._source.cost -= 2'}"));
+            indexedValues.add((long) Json.MAPPER
+                    .readTree(home.getLastSource().replace('\'', '"'))
+                    .required("cost")
+                    .asDouble());
         }
 
-        assertThatThrownBy(() -> assertThat(statuses).hasSize(1)).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(indexedValues).hasSize(1)).isInstanceOf(AssertionError.class);
     }
 
     private int padDocument(String source, String bodyFormat, int paddingLength) {
