@@ -696,7 +696,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1703](1703-many-paths-stall-writes.md) | fixed | stall | Updates with many long paths, in an index that hides fields, stall the writes of every index. | ScriptedUpdateTest |
 | [1704](1704-absence-reported-beyond-max-lag.md) | fixed | promise | A 404 is answered with a lag above `max_lag`. | MaxLagReadTest |
 | [1720](1720-log-size-reveals-hidden-value.md) | fixed | leak | A `write` key and a `read` key read a hidden value from the compressed size of the log. | ByteCountsIT, `security_log_size_reveals_hidden_value` |
-| [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. Remaining: an assignment below a parent that `includes` omits, `noop`, the type of a change, and an empty parent in the result. | `security_null_reveals_hidden_elements`; fixed part: ScriptedUpdateTest |
+| [1721](1721-updates-reveal-hidden-members.md) | open | leak | Some updates still tell a `write` key whether a hidden member exists. Remaining: the status of an assignment below a parent that `includes` omit shows whether that parent has a hidden value other than an object. | HiddenMemberTest, `security_null_reveals_hidden_elements`; fixed part: ScriptedUpdateTest |
 | [1722](1722-load-swaps-columns-after-reordered-header.md) | fixed | wrong | `load` saves swapped columns after a repeated header in another order. | DocumentReaderTest |
 | [1723](1723-no-leader-alert-at-default-interval.md) | fixed | promise | "Every write fails" fires beside a leader at Prometheus's default `scrape_interval`. | MonitoringIT, `monitoring_no_leader_alert_at_default_interval` |
 | [1724](1724-bulk-helper-times-out-beside-searches.md) | open | promise | While searches queue, the default bulks of the Node.js helper outlast its timeout, and the job fails. | `clients_bulk_helper_times_out_beside_searches` † |

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
@@ -31,9 +32,11 @@ final class DottedPathResolver {
     private final Queue<PathGroup> pendingGroups = new ArrayDeque<>();
 
     private final UnmappedPrefixes unmappedPrefixes;
+    private final Predicate<MergedMember> isHidden;
 
     private DottedPathResolver(UnmappedPrefixes.Policy clearPolicy) {
         unmappedPrefixes = new UnmappedPrefixes(clearPolicy);
+        isHidden = clearPolicy.isHidden();
     }
 
     /** {@code merged} is the result of merging {@code patch} into {@code source} by literal keys. */
@@ -145,17 +148,22 @@ final class DottedPathResolver {
             }
             replaceValues(storedValues, patchValues);
         }
-        boolean hasStoredObject = group.cursors().stream()
-                .anyMatch(cursor -> cursor.member().isInSource()
-                        && (!cursor.isAtEnd() || cursor.member().isObject()));
+
         for (Cursor cursor : patchObjects) {
             MergedMember object = cursor.member();
-            if (hasStoredObject && object.isMovable() && object.listChildren().isEmpty()) {
+            if (object.isMovable() && object.listChildren().isEmpty() && hasVisibleStoredObject(group)) {
                 object.removeMember();
             }
             addChildCursors(object, cursor.replaced() || !patchValues.isEmpty(), descendants);
         }
         return descendants;
+    }
+
+    /** The result must not show that a hidden key continues the path. */
+    private boolean hasVisibleStoredObject(PathGroup group) {
+        return group.cursors().stream()
+                .anyMatch(cursor -> cursor.member().isInSource()
+                        && (cursor.isAtEnd() ? cursor.member().isObject() : !isHidden.test(cursor.member())));
     }
 
     private static void replaceValues(List<MergedMember> storedValues, List<MergedMember> patchValues) {

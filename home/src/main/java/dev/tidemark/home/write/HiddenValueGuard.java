@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Keeps the result of an update from comparing a value of the request with a stored one that the mapping's {@code _source} omits. */
 final class HiddenValueGuard {
@@ -95,16 +96,19 @@ final class HiddenValueGuard {
                         new VisitedPaths(stored.end() - stored.start()));
     }
 
-    /** An array of objects replaces the stored ones with their hidden members. */
+    /**
+     * An array of objects replaces the stored ones with their hidden members, and an empty object adds nothing beside a hidden dotted key.
+     * An object at a path that {@code includes} omit may replace a hidden value.
+     */
     private static boolean replacesPath(byte[] patch, Predicate<String> pathFilter, IndexRules index) {
         Predicate<String> isSelected = cacheResults(pathFilter);
         Predicate<String> mayHaveHiddenMembers = cacheResults(index::mayExcludeDescendant);
         return hasMatchingValue(patch, (path, value) -> {
             List<Member> children = value.listChildren();
-            return (children.isEmpty() && isSelected.test(path))
-                    || (value.isArray()
-                            && (children.isEmpty() || children.stream().anyMatch(Member::isObject))
-                            && mayHaveHiddenMembers.test(path));
+            boolean dependsOnStoredMembers = children.isEmpty()
+                    ? value.isArray() || value.isObject()
+                    : value.isArray() && children.stream().anyMatch(Member::isObject);
+            return isSelected.test(path) || (dependsOnStoredMembers && mayHaveHiddenMembers.test(path));
         });
     }
 
@@ -197,13 +201,19 @@ final class HiddenValueGuard {
         }
     }
 
+    /** Under {@code includes}, the parent of a visible field may have a hidden value. */
+    private static boolean readsHiddenPath(List<String> keys, IndexRules index) {
+        return IntStream.rangeClosed(1, keys.size())
+                .anyMatch(depth -> index.hidesPath(String.join(".", keys.subList(0, depth))));
+    }
+
     /** Returns one error for every {@code failure} of status 400 of a script that reads a hidden path. Even its type would tell which statement failed. */
     static ApiException redactFailure(ApiException failure, SourceEdit edit, IndexRules index) {
         boolean readsHiddenPath = edit instanceof UpdateScript script
                 && script.statements().stream()
                         .filter(statement -> statement.operator() != Operator.ASSIGN
                                 || statement.keys().size() > 1)
-                        .anyMatch(statement -> index.hidesPath(statement.getFieldName()));
+                        .anyMatch(statement -> readsHiddenPath(statement.keys(), index));
         return failure.getStatus() == 400 && readsHiddenPath
                 ? ApiException.illegalArgument(
                         "failed to execute script: a field is missing, is not a number or overflows,"
