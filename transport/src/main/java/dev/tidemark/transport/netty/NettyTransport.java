@@ -383,7 +383,8 @@ public final class NettyTransport implements AutoCloseable {
                 return true;
             }
             Peer peer = connections.findPeer(node);
-            return peer != null && condition.test(peer) && !isBlocked();
+            // A revoked member answers heartbeats, but no request.
+            return peer != null && condition.test(peer) && !isBlocked() && !removalGate.refusesNode(node);
         }
 
         @Override

@@ -33,11 +33,11 @@ record RemovalGate(Membership membership, boolean authenticatesPeers) {
     /** Returns why {@code frame} must not leave for its current node, or null. */
     @Nullable
     String findSendRefusal(Frame frame) {
-        return authenticatesPeers
-                        && !frame.isReply()
-                        && membership.getTopology().isRemoved(frame.getCurrentNode())
-                ? describeRemoval(frame.getCurrentNode())
-                : null;
+        return !frame.isReply() && refusesNode(frame.getCurrentNode()) ? describeRemoval(frame.getCurrentNode()) : null;
+    }
+
+    boolean refusesNode(String node) {
+        return authenticatesPeers && membership.getTopology().isRemoved(node);
     }
 
     private static String describeRemoval(String node) {

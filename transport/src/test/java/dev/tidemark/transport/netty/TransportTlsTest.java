@@ -155,9 +155,12 @@ class TransportTlsTest {
                 .until(() -> callEcho(removed, "a", Lane.CONTROL, new byte[1]).join().length == 1
                         && callEcho(member, "b", Lane.CONTROL, new byte[1]).join().length == 1);
 
+        await().atMost(TIMEOUT).until(() -> member.isResponsive("b"));
+
         Topology reduced = topology.withNodes(List.of(topology.getNode("a"))).withRemovedNodes(List.of("b"));
         membership.offerSnapshot(new Membership.Snapshot(1, History.EMPTY, reduced));
         handledCount.set(0);
+        assertThat(member.isResponsive("b") || member.isReachable("b")).isFalse();
         assertUndelivered(removed, "a");
         assertUndelivered(member, "b");
         assertThat(removed.call(new Address("a", Role.RELAY), Lane.CONTROL, new TopologyRequest(), TIMEOUT)
