@@ -28,11 +28,11 @@ A region that was removed before a backup and added again after it cannot report
 
 **Tests.** `MembershipTest.revokesANodeThatWasRemovedBeforeTheUpgrade`, `CatalogRecoveryTest.repeatsTheRemovalOfANode` and `revokesALogNodeOnlyIfAMajorityWorksWithoutIt`; `security_restore_returns_access_to_removed_node` on real processes.
 
-**Still open.** Two kinds of member regain access: the log nodes that work in the restored group, and the removed voting relays of a region that has since lost two of its three, or was removed. The manual has the operator start such nodes under their old names,
+**Still open.** Two kinds of member regain access: the log nodes without which the restored group has no majority, and the removed voting relays of a region that has since lost two of its three, or was removed. The manual has the operator start such nodes under their old names,
 and they then have the same certificate as the removed ones. Refusing them could leave home without a majority, and so without a way to undo the refusal. `recover` names them and exits with 1, and they have access until they are removed again.
 Home's log nodes also accept every such name between the restore and a region's first report. `CatalogRecoveryTest.repeatsTheRemovalOfTwoVotingRelays` is the expected failure. Left to try: let `recover` repeat the replacements of voting relays and the removal of a region, so that the old names are not needed.
 
-`repeatsTheRemovalOfAWorkingLogNode` is the expected failure for the log nodes, and `RestoredRevocationTest.repeatsTheRevocationsOfARecoveredCatalog` tests the merge through the leader. A restore without its exports is [1591](1591-skipped-exports-forget-revocations.md).
+`repeatsTheRemovalOfALogNodeThatTheMajorityNeeds` is the expected failure for the log nodes, and `RestoredRevocationTest.repeatsTheRevocationsOfARecoveredCatalog` tests the merge through the leader. A restore without its exports is [1591](1591-skipped-exports-forget-revocations.md).
 
 **Second reading** of the argument that no fix is possible, by an independent model. Refuted, except for a restore that reaches no survivor. It named three steps:
 
@@ -44,4 +44,13 @@ Home's log nodes also accept every such name between the restore and a region's 
 
 The reader also found that `recover` prints one list for revoked and unrevoked members, and omits a node that was drained in the backup. The manual no longer says that it names those with access.
 
-**A later reading,** by an independent model tester, upheld the argument only where the removed names are needed for a majority. Left to try: revoke a removed region's voting relays when the hold ends; exempt one of two removed voters if the third is alive; and revoke a working log node if the others form a majority.
+**A later reading,** by an independent model tester, upheld the argument only where the removed names are needed for a majority. It named three steps:
+
+| step | result |
+| --- | --- |
+| Revoke a working log node if the others form a majority | Built in 0.6.0. It covers the likeliest case, one replaced log node. A leader may revoke itself; the others then elect another, as after its failure. |
+| Exempt only one of two removed voting relays if the third is alive | Not built. One certificate with full access is as bad as two, and the region would lose its last tolerance of a fault. |
+| Revoke a removed region's voting relays when the hold ends | Not built. Only `recover`'s earlier request has the catalog that tells a removed region from one whose relays were all replaced, and until the hold ends home needs that region's report. The hold would have to store the region, in a new format. It is left to try. |
+
+`CatalogRecoveryTest.revokesWorkingLogNodesOnlyIfTheOthersAreAMajority` fails without the first step. On real processes with TLS, the removed node led the restored home. It lost its leadership at `recover`, and then got 503 for a read and a write, until `cluster add`.
+The first such run found [1960](1960-revoked-relay-stalls-backfill.md). The cost: until the operator replaces or adds that node, home tolerates one fault less.
