@@ -22,7 +22,7 @@ An independent model tester of writes showed the same 409 after an upgrade: 0.3.
 `acceptsOnlyADeleteAtTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease` show them. The cost is one put instead of an attribute update, at the first versioned write of each such document.
 
 **What remains, and why.** After two or more updates under 0.3.0, the stored state equals that of a document at a higher database version, whose outdated delete must be refused. The data to tell them apart was never stored: "version 10 and two updates" and "version 12" have the same record, and the delete at 11 must pass on the first and spare the second. So no fix is possible, and the 409 is the answer that loses nothing. After one update, an index operation at 11
-gets 409 too, since it could overwrite a confirmed version 11. So does a versioned update, which could repeat an increment. So does the delete, if a later update was no attribute update: only a new origin in every format could record that. An unversioned delete works. To repair an index, load the database into a new one. The script `upgrade_earlier_updates_block_versioned_delete` shows it, and is expected to fail.
+gets 409 too, since it could overwrite a confirmed version 11. So does a versioned update, which could repeat an increment. So does the delete, if an update before cluster version 0.6 was no attribute update ([1602](1602-recovered-put-blocks-versioned-delete.md)). An unversioned delete works. To repair an index, load the database into a new one. The script `upgrade_earlier_updates_block_versioned_delete` shows it, and is expected to fail.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds after two or more updates. It named two cases after one update. The fix covers the delete after attribute updates. The equal index operation was built, and [overwrote confirmed writes](1554-assignment-and-equal-version-overwrite.md), so it was undone.
 

@@ -11,12 +11,12 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 
 ## Status
 
-29 bugs are open:
+28 bugs are open:
 
 | class | open |
 | --- | --- |
 | loss | 501, 880 |
-| wrong | 285, 288, 296, 297, 860, 1140, 1602 |
+| wrong | 285, 288, 296, 297, 860, 1140 |
 | leak | 923, 1290, 1721 |
 | crash | 1521 |
 | stall | 67, 75, 77, 81, 151, 924, 948, 1803, 1850 |
@@ -509,7 +509,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [920](920-revoked-key-waiting-write.md) | fixed | loss | A write or `DELETE /index` that waits for a leader executes over 10 s after its key's revocation. | RoutingHomeClientTest, CatalogChangeResendTest, WriteForwarderTest, BulkRefusalOrderTest, WriteLeaseTest |
 | [921](921-template-copies-hidden-field.md) | fixed | leak | A template's `copy_to` gives a `read` key a hidden, unmapped field. | HiddenFieldsTest, RebuildTest |
 | [922](922-script-error-reveals-hidden-number.md) | fixed | leak | Script errors give a `write` key the exact value of a hidden number. The status of an increment, the change feed and a repeated write confirm guesses. | ScriptedUpdateTest, UpdateRoleTest |
-| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a restore, until they are removed again, for a log node that works in the restored home, and for the voting relays of a region that has since lost two of them or was removed. | CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, `security_restore_returns_access_to_removed_node`, MembershipTest, RestoredRevocationTest, TransportTlsTest, RaftTlsTest |
+| [923](923-removed-node-keeps-access.md) | open | leak | A removed node's certificate keeps full access. Remaining: after a restore, until they are removed again, for the log nodes without which the restored home has no majority, and for the voting relays of a region that has since lost two of them or was removed. | CatalogRecoveryTest; fixed part: `security_removed_node_keeps_access`, `security_restore_returns_access_to_removed_node`, MembershipTest, RestoredRevocationTest, TransportTlsTest, RaftTlsTest |
 | [924](924-empty-key-file-revokes-keys.md) | open | stall | An `api-keys.txt` that is empty or partial during a copy revokes keys. Remaining: a copy that pauses for over 1 s, of a file without the comment lines that `init` now writes. | KeyReloadTest |
 | [925](925-errors-repeat-control-characters.md) | fixed | promise | Commands print control characters of their input, and echo a key in a refused `--url`. | ErrorOutputTest DocumentOutputTest |
 | [926](926-distinct-terms-crash-loop.md) | fixed | crash | Saved documents with many distinct terms end every node, again at each restart. | OversizedBuffersTest |
@@ -683,7 +683,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1591](1591-skipped-exports-forget-revocations.md) | fixed | leak | A restore without its exports returns access to revoked nodes. | RestoredRevocationTest, ServedHistoryTest, `security_skipped_exports_forget_revocations` |
 | [1600](1600-load-drops-reverting-write.md) | fixed | loss | `load` silently drops a write of the old home that gave a field its earlier value. | DocumentHistoryTest |
 | [1601](1601-load-drops-increment-before-different-versions.md) | fixed | loss | `load` silently drops an equal increment if the homes' external versions differ. | DocumentHistoryTest |
-| [1602](1602-recovered-put-blocks-versioned-delete.md) | open | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. Remaining: one with an unversioned attribute update since the upgrade. | `upgrade_recovered_put_blocks_versioned_delete --counter`; fixed part: WriteRulesTest, LogNodeExportTest, `upgrade_recovered_put_blocks_versioned_delete` |
+| [1602](1602-recovered-put-blocks-versioned-delete.md) | fixed | wrong | After `recover`, a document that 0.3.0 wrote after the backup refuses a delete with the database's next version. | WriteRulesTest, LogNodeExportTest, `upgrade_recovered_put_blocks_versioned_delete` `upgrade_recovered_put_blocks_versioned_delete --counter` |
 | [1603](1603-repeated-load-omits-increment-after-retention.md) | fixed | loss | Once home's log lacks its increment, a repeated load no longer names the missing one. | DocumentHistoryTest |
 | [1630](1630-dotted-assignment-fails-in-replay.md) | fixed | wrong | Caused by the fix of 1554: a replayed assignment to a dotted key fails on its cleared parent. | ApiRegressionIT |
 | [1631](1631-assignment-reveals-hidden-elements.md) | fixed | leak | Caused by the fix of 880: an assignment tells a `write` key whether an array has hidden elements. | `security_assignment_reveals_hidden_elements` |
@@ -720,6 +720,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1850](1850-lagging-region-revokes-added-member.md) | open | stall | With TLS, a lagging region makes a restored home revoke a member that was added again. Remaining: if the exports are skipped, if the newest region does not report during `recover` or `load`, or with a late clock. | RestoredRevocationTest, CatalogRecoveryTest |
 | [1890](1890-documented-prometheus-job-gets-401.md) | fixed | promise | The manual's Prometheus job gets 401 from service discovery. | none |
 | [1891](1891-load-swaps-numbered-columns.md) | fixed | wrong | Caused by the fix of 1820: `load` swaps columns below a reordered header whose names are numbers. | DocumentReaderTest |
+| [1960](1960-revoked-relay-stalls-backfill.md) | fixed | stall | With TLS, a revoked relay that keeps running stalls its region's backfill after a restore. | TransportTlsTest |
 
 ## Limits for which no fix is known
 

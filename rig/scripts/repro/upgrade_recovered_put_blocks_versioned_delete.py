@@ -2,7 +2,7 @@
 
 Under 0.3.0, a put with version 10 and one update store version 11. The cluster is upgraded, restored and recovered.
 Expected: the delete with version 11 succeeds, as without the restore. With --control, the backup follows those writes.
-With --counter, an unversioned attribute update precedes the delete, which still fails.
+With --counter, an unversioned attribute update precedes the delete.
 TIDEMARK_PREVIOUS_HOME (0.3.0) is a built checkout of that release.
 """
 

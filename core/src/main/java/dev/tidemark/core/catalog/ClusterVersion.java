@@ -59,4 +59,9 @@ public enum ClusterVersion {
     public boolean allowsOversizedDocuments() {
         return isAtLeast(V0_6);
     }
+
+    /** Returns whether an external version may have the origin {@code INEXACT_PUT}, which release 0.5.0 cannot decode. */
+    public boolean hasInexactOrigin() {
+        return isAtLeast(V0_6);
+    }
 }

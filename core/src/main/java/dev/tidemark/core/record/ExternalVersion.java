@@ -19,7 +19,9 @@ public record ExternalVersion(long value, Origin origin) {
         EARLIER_PUT,
         EARLIER_DELETE,
         /** A restore has lost the delete of this tombstone, which may have had a higher version. From cluster version 0.5. */
-        LOST_DELETE
+        LOST_DELETE,
+        /** As {@link #EARLIER_PUT}, but release 0.3.0 has stored the value, which may include unversioned writes. From cluster version 0.6. */
+        INEXACT_PUT
     }
 
     /** With {@code _version} as the value, this also describes all data from before cluster version 0.4. */
@@ -45,6 +47,10 @@ public record ExternalVersion(long value, Origin origin) {
         return value == version && origin == Origin.EARLIER_PUT;
     }
 
+    public ExternalVersion withOrigin(Origin newOrigin) {
+        return new ExternalVersion(value, newOrigin);
+    }
+
     /** Returns a text such as {@code 10:earlier_put}. */
     public String formatText() {
         return value + ":" + origin.name().toLowerCase(Locale.ROOT);
@@ -59,6 +65,6 @@ public record ExternalVersion(long value, Origin origin) {
             }
         }
         throw new IllegalArgumentException(
-                "expected [N:last_write], [N:earlier_put], [N:earlier_delete] or [N:lost_delete]");
+                "expected [N:last_write], [N:earlier_put], [N:earlier_delete], [N:lost_delete] or [N:inexact_put]");
     }
 }

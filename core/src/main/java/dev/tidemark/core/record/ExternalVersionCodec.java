@@ -23,8 +23,8 @@ public final class ExternalVersionCodec {
     private static final int FIRST_DISTANCE_CODE = 2;
 
     /** In the order of their codes, from {@link #FIRST_DISTANCE_CODE} on. */
-    private static final List<Origin> ORIGINS =
-            List.of(Origin.LAST_WRITE, Origin.EARLIER_PUT, Origin.EARLIER_DELETE, Origin.LOST_DELETE);
+    private static final List<Origin> ORIGINS = List.of(
+            Origin.LAST_WRITE, Origin.EARLIER_PUT, Origin.EARLIER_DELETE, Origin.LOST_DELETE, Origin.INEXACT_PUT);
 
     private ExternalVersionCodec() {}
 

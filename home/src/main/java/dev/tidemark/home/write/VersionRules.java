@@ -47,14 +47,22 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             if (nextVersion == current.version() && !isDelete) {
                 return new Conflict("current version [" + current.version() + "] cannot be incremented");
             }
+            if (isInexactPut(current) && catalog.clusterVersion().hasInexactOrigin()) {
+                // An equal delete must not remove a document that recreates the id.
+                return new Accepted(nextVersion, stored.withOrigin(isDelete ? Origin.EARLIER_PUT : Origin.INEXACT_PUT));
+            }
             boolean keepsOrigin = stored.origin() == Origin.LOST_DELETE
                     ? isDelete
                     : !lastWriteHadVersion || (isDelete && isVersionedTombstone(current));
             Origin earlierOrigin = live ? Origin.EARLIER_PUT : Origin.EARLIER_DELETE;
-            return new Accepted(nextVersion, keepsOrigin ? stored : new ExternalVersion(stored.value(), earlierOrigin));
+            return new Accepted(nextVersion, keepsOrigin ? stored : stored.withOrigin(earlierOrigin));
         }
 
         ExternalVersion provided = getProvidedVersion(isDelete, condition, version);
+        if (provided.origin() == Origin.INEXACT_PUT
+                && (isDelete || !catalog.clusterVersion().hasInexactOrigin())) {
+            provided = provided.withOrigin(Origin.EARLIER_PUT);
+        }
         if (current.kind() == Kind.ABSENT) {
             return new Accepted(version, provided);
         }
@@ -96,9 +104,22 @@ record VersionRules(Catalog catalog, long separateVersionsSeqNo) {
             case EARLIER_PUT ->
                 stored.isInexactPut(current.version())
                         || ((gte || hasInexactVersion(current)) && !isDefaultLoadRow(condition));
+            case INEXACT_PUT -> !isDefaultLoadRow(condition);
             // A repeated delete must not remove the document that has been created since.
             case EARLIER_DELETE, LOST_DELETE -> stored.equals(ExternalVersion.NONE) && !isDefaultLoadRow(condition);
         };
+    }
+
+    /** Returns whether the external version of {@code current} is that of a put, and may be the {@code _version} that release 0.3.0 stored. */
+    private boolean isInexactPut(DocumentState current) {
+        ExternalVersion stored = current.externalVersion();
+        return current.kind() == Kind.LIVE
+                && switch (stored.origin()) {
+                    case INEXACT_PUT -> true;
+                    case LAST_WRITE -> hasInexactVersion(current);
+                    case EARLIER_PUT -> stored.isInexactPut(current.version()) || hasInexactVersion(current);
+                    case EARLIER_DELETE, LOST_DELETE -> false;
+                };
     }
 
     /** Returns whether the last put of {@code current} may be of release 0.3.0, which stored version 10 and an update as version 11. */

@@ -31,6 +31,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -233,6 +234,36 @@ class WriteRulesTest {
                 .containsExactly(409, 409, 200, 200, 409, 200, 409);
     }
 
+    @ParameterizedTest
+    @CsvSource({"V0_5, 11:earlier_put, 409", "V0_6, 11:inexact_put, 200"})
+    void keepsTheInexactVersionOfALoadedDocumentThroughUnversionedWrites(
+            ClusterVersion clusterVersion, String expectedVersion, int expectedStatus) {
+        SimulatedHome home = new SimulatedHome(1, Map.of(), clusterVersion);
+        home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':'always'}}");
+        WriteCondition row = new WriteCondition(
+                VersionType.EXTERNAL_GTE, 11L, null, null, Long.MAX_VALUE, true, ExternalVersion.ofInexactPut(11));
+        WriteCondition eleventh = new WriteCondition(VersionType.EXTERNAL, 11L, null, null);
+        for (String id : List.of("relisted", "sold")) {
+            home.write(
+                    withCondition(createIndexWrite(id, "{'views':1}"), row),
+                    createUpdate(id, "{'script':'ctx._source.views++'}"),
+                    createUpdate(id, "{'doc':{'title':'new'}}"));
+        }
+        assertThat(collectDocuments(home.listFullStateRecords()).values())
+                .filteredOn(document -> document.version() > 11)
+                .extracting(document -> document.externalVersion().formatText())
+                .containsOnly(expectedVersion);
+
+        assertThat(home.write(
+                        withCondition(createIndexWrite("sold", "{}"), eleventh),
+                        withCondition(createDelete("sold"), eleventh),
+                        createDelete("relisted"),
+                        createIndexWrite("relisted", "{}"),
+                        withCondition(createDelete("relisted"), eleventh)))
+                .map(WriteResult::getHttpStatus)
+                .containsExactly(409, expectedStatus, 200, 201, 409);
+    }
+
     @Test
     void acceptsOnlyADeleteAtTheNextExternalVersionAfterOneUpdateOfAnEarlierRelease() {
         SimulatedHome home = new SimulatedHome(1, Map.of());
@@ -254,11 +285,12 @@ class WriteRulesTest {
         assertThat(home.write(
                         createUpdate("viewed", "{'doc':{'views':2}}"),
                         createUpdate("viewed", "{'doc':{'views':3}}"),
+                        createUpdate("viewed", "{'doc':{'title':'no attribute'}}"),
                         withCondition(createIndexWrite("viewed", "{}"), eleventh),
                         withCondition(createDelete("viewed"), tenth),
                         withCondition(createDelete("viewed"), eleventh)))
                 .map(WriteResult::getHttpStatus)
-                .containsExactly(200, 200, 409, 409, 200);
+                .containsExactly(200, 200, 200, 409, 409, 200);
     }
 
     @ParameterizedTest
@@ -379,7 +411,7 @@ class WriteRulesTest {
         }
         return switch (last.origin()) {
             case LAST_WRITE -> 0;
-            case EARLIER_PUT -> 1;
+            case EARLIER_PUT, INEXACT_PUT -> 1;
 
             case EARLIER_DELETE, LOST_DELETE -> last.equals(ExternalVersion.NONE) ? 3 : 2;
         };

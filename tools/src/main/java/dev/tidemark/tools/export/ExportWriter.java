@@ -20,6 +20,7 @@ final class ExportWriter {
     private final Writer output;
     private final ExportHeader header;
     private final VersionedDeletes versionedDeletes;
+    private final boolean hasInexactOrigin;
     private final ExportChecksum checksum = new ExportChecksum();
     private long putCount;
     private long deleteCount;
@@ -27,6 +28,7 @@ final class ExportWriter {
     /** {@code catalog} is that of the exported history, with every index. */
     ExportWriter(Writer output, ExportHeader header, Catalog catalog) throws IOException {
         versionedDeletes = VersionedDeletes.fromCatalog(catalog);
+        hasInexactOrigin = catalog.clusterVersion().hasInexactOrigin();
         this.output = output;
         this.header = header;
         writeLine(Map.of(ExportChecksum.HEADER_PROPERTY_NAME, header));
@@ -54,19 +56,19 @@ final class ExportWriter {
         } else {
             row.putNull("_source");
         }
-        writeRow(row, record.seqNo());
+        writeRow(row, record instanceof DocumentRecord.Put put ? put.contentSeqNo() : record.seqNo());
     }
 
-    /** The {@code _source} of a delete is null. {@code seqNo} is the position of the row's last write, or 0 for a derived delete. */
-    void writeRow(ObjectNode row, long seqNo) throws IOException {
-        // At its new position, a document of release 0.3.0 would count as one with an exact external version.
-        if (seqNo < versionedDeletes.separateVersionsSeqNo()
-                && !row.path("_source").isNull()
-                && !row.has(ExternalVersion.FIELD_NAME)) {
-            row.put(
-                    ExternalVersion.FIELD_NAME,
-                    ExternalVersion.ofInexactPut(row.required("_version").asLong())
-                            .formatText());
+    /** Returns whether {@link #writeRow} distinguishes a put from a later attribute update in the index with {@code indexId}. */
+    boolean needsContentSeqNo(long indexId) {
+        return indexId < versionedDeletes.separateVersionsSeqNo();
+    }
+
+    /** The {@code _source} of a delete is null. {@code contentSeqNo} is the position of the row's last put. */
+    void writeRow(ObjectNode row, long contentSeqNo) throws IOException {
+        if (contentSeqNo < versionedDeletes.separateVersionsSeqNo()
+                && !row.path("_source").isNull()) {
+            markInexactVersion(row);
         }
         writeLine(row);
         if (row.path("_source").isNull()) {
@@ -74,6 +76,19 @@ final class ExportWriter {
         } else {
             putCount++;
         }
+    }
+
+    /** At its new position, a document of release 0.3.0 would count as one with an exact external version. */
+    private void markInexactVersion(ObjectNode row) {
+        long version = row.required("_version").asLong();
+        ExternalVersion external = row.has(ExternalVersion.FIELD_NAME)
+                ? ExternalVersion.parseText(
+                        row.required(ExternalVersion.FIELD_NAME).asString())
+                : ExternalVersion.ofInexactPut(version);
+        if (hasInexactOrigin && external.origin() == ExternalVersion.Origin.EARLIER_PUT && external.value() < version) {
+            external = external.withOrigin(ExternalVersion.Origin.INEXACT_PUT);
+        }
+        row.put(ExternalVersion.FIELD_NAME, external.formatText());
     }
 
     long getRowCount() {

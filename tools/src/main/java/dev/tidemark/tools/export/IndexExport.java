@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -345,10 +346,15 @@ public final class IndexExport {
         long lastSeqNo = header.afterSeqNo();
         int pageSize = MAX_HIT_PAGE_SIZE;
         while (true) {
-            ObjectNode search =
-                    createSourceSearch(pageSize).put("version", true).put("sort", "_seq_no");
+            ObjectNode search = createSourceSearch(pageSize).put("version", true);
             search.putArray("stored_fields").add("_source").add(ExternalVersion.FIELD_NAME);
-            search.putArray("search_after").add(lastSeqNo);
+            ArrayNode sort = search.putArray("sort").add("_seq_no");
+            ArrayNode searchAfter = search.putArray("search_after").add(lastSeqNo);
+            if (output.needsContentSeqNo(header.index().id())) {
+                // The value of _doc is the position of the last put.
+                sort.add("_doc");
+                searchAfter.add(Long.MAX_VALUE);
+            }
             RestResponse response = sendRead("_search", search);
             if (exceedsLimit(response) && pageSize > 1) {
                 pageSize /= 2;
@@ -360,10 +366,12 @@ public final class IndexExport {
             }
             for (JsonNode hit : hits) {
                 lastSeqNo = hit.requiredAt("/sort/0").asLong();
+                long contentSeqNo =
+                        hit.required("sort").required(sort.size() - 1).asLong();
                 if (!tail.containsId(hit.required("_id").asString())) {
                     output.writeRow(
                             ((ObjectNode) hit).retain("_id", "_version", ExternalVersion.FIELD_NAME, "_source"),
-                            lastSeqNo);
+                            contentSeqNo);
                 }
             }
             pageSize = Math.min(MAX_HIT_PAGE_SIZE, pageSize + 1);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +55,9 @@ record RowMerge(@Nullable Put write, @Nullable String conflict) {
     static boolean isNextWrite(DocumentRecord earlier, DocumentRecord later) {
         return later.version() - earlier.version() == 1
                 && (!admitsRepeatedVersion(earlier)
-                        || later.externalVersion()
-                                .equals(new ExternalVersion(
-                                        earlier.externalVersion().value(), Origin.EARLIER_PUT)));
+                        || Stream.of(Origin.EARLIER_PUT, Origin.INEXACT_PUT)
+                                .map(earlier.externalVersion()::withOrigin)
+                                .anyMatch(later.externalVersion()::equals));
     }
 
     /** Returns whether any number of {@code external_gte} writes can follow {@code state} without raising its {@code _version}. */

@@ -433,6 +433,6 @@ class IndexExportTest {
 
     private static JsonNode createHit(String id, long seqNo) {
         return Json.MAPPER.readTree(
-                "{\"_id\":\"%s\",\"_version\":1,\"_source\":{},\"sort\":[%d]}".formatted(id, seqNo));
+                "{\"_id\":\"%s\",\"_version\":1,\"_source\":{},\"sort\":[%d,%d]}".formatted(id, seqNo, seqNo));
     }
 }

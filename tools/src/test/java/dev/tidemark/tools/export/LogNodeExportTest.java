@@ -257,6 +257,33 @@ class LogNodeExportTest {
         assertThat(output.toString().contains("11:earlier_put")).isEqualTo(expectsMark);
     }
 
+    /** The document was put under release 0.3.0, and a counter has updated it after cluster version 0.5 began. */
+    @ParameterizedTest
+    @CsvSource({"V0_5, 11:earlier_put", "V0_6, 11:inexact_put"})
+    void marksTheVersionOfACounterOfRelease030AsInexact(ClusterVersion clusterVersion, String expectedVersion)
+            throws IOException {
+        var put = new DocumentRecord.Put(
+                FENCED_SEQ_NO - 1,
+                INDEX_ID,
+                "listing",
+                12,
+                ExternalVersion.parseText("11:earlier_put"),
+                FENCED_SEQ_NO - 3,
+                new byte[] {'{', '}'});
+        var generation = new Generation(1, 1, new Layout(1, 0, false, "{}", "{}", 3), Generation.Source.HOME, Map.of());
+        Catalog upgraded = CATALOG.withIndexes(
+                        List.of(INDEX.withGenerations(List.of(generation), Map.of("us", 1), null)))
+                .withClusterVersion(ClusterVersion.V0_3)
+                .withSeqNo(FENCED_SEQ_NO - 2)
+                .withClusterVersion(clusterVersion);
+        StringWriter output = new StringWriter();
+
+        new LogNodeExport(openTarget(), new SingleDocumentStore(FENCED_SEQ_NO, upgraded, put), 1, "items", _ -> {})
+                .writeRows(output);
+
+        assertThat(output.toString()).contains(expectedVersion);
+    }
+
     @Test
     void mergesARowWithACounterUpdate(@TempDir Path directory) throws IOException {
         homeDocument = VIEWED;
