@@ -36,6 +36,7 @@ The names omit the prefix `tidemark_`.
 | | `search_paths_builds_total`, `search_paths_evictions_total` | index nodes | Builds of paths, and the paths that were removed to make room. |
 | | `search_reader_distance_ticks` | index nodes | For a sample of searches, the later ticks whose writes they had to undo in the paths. A mean over 2 makes searches slower, and means that another replica holds back the read point. |
 | | `search_queue_size`, `search_queue_delay_seconds`, `search_rejected_total` | index nodes | Searches that wait for a thread, their wait, and those refused. |
+| | `memory_used_bytes`, `memory_limit_bytes`, `memory_waiting`, `memory_wait_seconds`, `memory_refused_total` | gateways, index nodes | By `pool`: the reserved memory and its limit, the reservations that wait and their wait, and those refused. |
 | | `read_stage_seconds` | gateways | Time by `stage`: `point_wait` until a read has its watermark, of which `exchange` is the calls to the relays; `first_round` and `later_round` until all shards have answered; `call` for one index node. |
 | | `read_replacement_calls_total` | gateways | Calls that hedge or replace a call to another replica. |
 | | `search_repeated_total` | gateways | Searches that were repeated because an index node had omitted something that the result needed. |

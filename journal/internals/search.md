@@ -31,10 +31,10 @@ is fresh as of that time once the point covers the answer.
 | A node stalls or is paused | New calls avoid it within milliseconds of the first unanswered one. An idle gateway detects it after 1.5 s. A call that has taken 50 ms is also sent to another replica. Such hedges, and retries after a 429, add at most 5% to a gateway's calls, unless the node has stopped answering heartbeats. |
 | No responsive replica holds the watermark | The read is repeated at newer watermarks for 3 s, and then gets 503. A call that is already at the only replica first waits up to 5 s for it. |
 | A node is new, restarted or slow | It gets duplicates of searches, one at a time from each gateway, which warm it up and which no client waits for. It gets real searches as its latency approaches that of the others. |
-| A read needs over 1 MB of hits, 20,000 buckets or 3 MB for sort values and its compiled query | It needs one of the node's permits: one in a heap of 1 GB, and up to six in 4 GB. Up to 256 reads wait for one, without a search thread, and further ones get 429. |
+| A read needs over 1 MB of hits, 20,000 buckets or 3 MB for sort values and its compiled query | It needs one of the node's permits: one in a heap of 1 GB, and up to six in 4 GB. Up to 256 reads wait for one, without a search thread, and further ones get 429. So do those that have waited 50 ms, once a backlog has lasted 1 s. |
 | A response meets a full `transport.max_outbound_bytes`, or does not fit `http.memory_ratio` | 429, for an `_msearch` only in that item. In the first case, the gateway tries another replica. |
 | Searches have queued for 10 ms | The node holds rebuilds to their [minimum share](../../docs/architecture.md#threads). Replication keeps its CPU. |
-| A queue reaches `search.queue_size`, or [delays reads by 200 ms](../../docs/architecture.md#threads) after an overload of 1 s | Each gateway limits its calls to that node, and answers 429 without calling any node if a shard has no replica with room. |
+| A queue reaches `search.queue_size`, or [delays reads by 50 ms](../../docs/architecture.md#threads) after an overload of 1 s | Each gateway limits its calls to that node, and answers 429 without calling any node if a shard has no replica with room. |
 
 ## Search cache
 

@@ -49,7 +49,8 @@ a failure on the commit that found it.
 ## What it does not cover
 - Races between threads inside one task, and the code of the models' real counterparts. Other tests run those.
 - Capacity under random faults. `CapacitySimulationTest` limits the CPU, disk and link of the same cluster in fixed scenarios, with the
-  real flow control and pacers. `FlowControlTest` and `SharedLinkTest` test those by themselves.
+  real flow control and pacers. `FlowControlTest` and `SharedLinkTest` test those by themselves. Only the seeds from 3,000,000,001 and
+  `SearchOverloadTest` give reads a cost, and so run the real `CpuScheduler` and read queue on modelled cores. Gateways have no CPU limit.
 - Reads that fail during random faults, hung disks and firewalls. `ReadAvailabilityTest` has fixed scenarios for those.
 - Two relays of a region that lose their registers together when one returns on an old disk. That is outside the design.
 - Adding nodes, and adding or removing regions. Spare nodes are members from the start.

@@ -8,6 +8,7 @@ import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.core.settings.ChannelSettings;
 import dev.tidemark.core.settings.GatewaySettings;
 import dev.tidemark.core.settings.HomeSettings;
+import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.gateway.admin.BackupRoutes;
 import dev.tidemark.gateway.admin.CatRoutes;
 import dev.tidemark.gateway.admin.ClusterRoutes;
@@ -51,6 +52,7 @@ public final class GatewayRole implements AutoCloseable {
     private static final List<Setting<?>> RUNTIME_SETTINGS = List.of(
             ChannelSettings.BACKFILL_MAX_RATE,
             ChannelSettings.BACKFILL_ADAPTIVE,
+            IndexSettings.REBUILD_CPU_RATIO,
             HomeSettings.REPLICAS_BY_REGION,
             // A stored M is a minute, but a new one may stand for a month, so it is refused.
             new Setting<>(HomeSettings.REPLACE_AFTER.key(), HomeSettings.REPLACE_AFTER.defaultValue(), text -> {

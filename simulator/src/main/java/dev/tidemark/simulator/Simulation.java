@@ -178,6 +178,12 @@ public final class Simulation {
             addEvent(0, new Event(this, task, 0));
         }
 
+        /** A simulation has one thread, on which its test also calls the processes directly. */
+        @Override
+        public boolean inEventLoop() {
+            return true;
+        }
+
         @Override
         public long getNanoTime() {
             return nanoTime + clockOffset;

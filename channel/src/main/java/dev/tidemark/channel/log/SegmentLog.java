@@ -125,6 +125,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Appends the batch that follows the head. */
     public void append(Batch batch) {
+        loop.checkInEventLoop();
         if (batch.firstSeqNo() != getHeadSeqNo() + 1) {
             throw new IllegalArgumentException(
                     "batch firstSeqNo " + batch.firstSeqNo() + " does not follow headSeqNo " + getHeadSeqNo());
@@ -141,6 +142,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Moves the head forward to {@code start}. The earlier records stay, before a hole. */
     public void reset(StartPoint start) {
+        loop.checkInEventLoop();
         if (start.afterSeqNo() <= getHeadSeqNo()) {
             throw new IllegalArgumentException(
                     "reset afterSeqNo " + start.afterSeqNo() + " is not past headSeqNo " + getHeadSeqNo());
@@ -168,6 +170,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Stores a batch at the start of a hole. A batch that does not continue a segment is discarded. */
     public void fillHole(Batch batch) {
+        loop.checkInEventLoop();
         pendingWrites.add(new SegmentStore.Write(batch.firstSeqNo() - 1, null, batch));
         unsyncedBytes += batch.payload().length;
         requestFlush();
@@ -175,6 +178,7 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Completes on the event loop once everything appended so far is durable. Waits while the disk fails. */
     public CompletableFuture<Void> sync() {
+        loop.checkInEventLoop();
         CompletableFuture<Void> result = new CompletableFuture<>();
         pendingSyncs.add(result);
         requestFlush();

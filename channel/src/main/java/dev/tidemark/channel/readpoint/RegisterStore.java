@@ -74,6 +74,7 @@ final class RegisterStore {
 
     /** Raises the register; the durability listener runs once the new state is synced. */
     void raiseState(EpochTick tick, Map<String, Long> incarnations) {
+        loop.checkInEventLoop();
         updateState(pendingState.raiseValues(tick, incarnations));
     }
 
@@ -108,6 +109,7 @@ final class RegisterStore {
     }
 
     void addCatalog(Catalog catalog) {
+        loop.checkInEventLoop();
         if (catalog.seqNo() == 0 || catalogs.putIfAbsent(catalog.seqNo(), catalog) != null) {
             return;
         }

@@ -51,6 +51,7 @@ final class ServedPositionStore {
     }
 
     void raisePosition(ServedPosition other) {
+        loop.checkInEventLoop();
         if (other.seqNo() > position.seqNo()) {
             position = other;
         }

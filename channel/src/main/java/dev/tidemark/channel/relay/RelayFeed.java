@@ -170,6 +170,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
 
     @Override
     public void onBatch(InboundStream stream, Batch batch) {
+        context.loop().checkInEventLoop();
         long seqNo = batch.lastSeqNo();
         if (batch.hasCatalog()
                 && (!isTrusted(stream.getSource(), stream.getHistory(), seqNo)

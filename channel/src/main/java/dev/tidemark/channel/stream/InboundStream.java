@@ -141,6 +141,7 @@ public final class InboundStream {
     }
 
     void acceptFrame(Frame frame) {
+        context.loop().checkInEventLoop();
         lastFrameNanos = lastReceivedNanos;
         boolean wasIncomplete = !reorderBuffer.isEmpty();
         if (reorderBuffer.addFrame(frame)) {
@@ -158,6 +159,7 @@ public final class InboundStream {
     }
 
     void endStream(EndReason reason) {
+        context.loop().checkInEventLoop();
         if (!closed) {
             close();
             sink.onEnd(this, reason);

@@ -1,9 +1,9 @@
 package dev.tidemark.core.resources;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.config.Setting;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.core.settings.SearchSettings;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,8 +37,6 @@ public final class CpuScheduler {
     /** Even without a share, a task runs one quantum after this time, so that a peer's short request does not time out. */
     private static final long MAX_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
-    static final Setting<Double> REBUILD_CPU_RATIO = Setting.ofRatio("rebuild.cpu_ratio", 0.25);
-
     private static final double MAINTENANCE_RATIO = 1.0 / 16;
 
     /** The least ratio of background work that falls behind the live stream, unless searches are delayed. */
@@ -62,6 +60,7 @@ public final class CpuScheduler {
     private final Map<Priority, Counter> cpuCounters = new EnumMap<>(Priority.class);
     private final CpuShare maintenanceShare;
     private final CpuShare backgroundShare;
+    private final BackgroundLog backgroundLog;
     private final List<Runnable> quantumListeners = new CopyOnWriteArrayList<>();
 
     /** In the order of precedence within a priority: newest first, and then the large merges. */
@@ -78,7 +77,7 @@ public final class CpuScheduler {
             EventLoop loop, int coreCount, Settings settings, ReadQueue.Threads readThreads, MeterRegistry metrics) {
         this.loop = loop;
         this.coreCount = coreCount;
-        configuredRebuildRatio = settings.get(REBUILD_CPU_RATIO);
+        configuredRebuildRatio = settings.get(IndexSettings.REBUILD_CPU_RATIO);
         rebuildRatio = configuredRebuildRatio;
         maintenanceShare = new CpuShare(coreCount, loop.getNanoTime());
         backgroundShare = new CpuShare(coreCount, loop.getNanoTime());
@@ -94,6 +93,7 @@ public final class CpuScheduler {
         ReadQueue.Limits limits = new ReadQueue.Limits(
                 threadCount > 0 ? threadCount : coreCount, settings.get(SearchSettings.QUEUE_SIZE));
         readQueue = new ReadQueue(loop, limits, readThreads, this::countReservedCores, metrics);
+        backgroundLog = new BackgroundLog(readQueue::getDelayedSeconds, loop.getNanoTime());
     }
 
     public int getCoreCount() {
@@ -111,7 +111,7 @@ public final class CpuScheduler {
 
     /** Applies the run-time settings of a catalog, which take precedence over the node's. */
     public void applySettings(Settings catalogSettings) {
-        rebuildRatio = catalogSettings.getOrDefault(REBUILD_CPU_RATIO, configuredRebuildRatio);
+        rebuildRatio = catalogSettings.getOrDefault(IndexSettings.REBUILD_CPU_RATIO, configuredRebuildRatio);
     }
 
     /** Returns the current value of {@code rebuild.cpu_ratio}. */
@@ -222,6 +222,9 @@ public final class CpuScheduler {
             Objects.requireNonNull(cpuCounters.get(priority)).increment((double) cpuNanos / 1e9);
             if (priority.isYielding()) {
                 getShare().recordCpuTime(cpuNanos);
+            }
+            if (priority == Priority.BACKGROUND) {
+                backgroundLog.recordCpuTime(loop.getNanoTime(), cpuNanos);
             }
         }
 

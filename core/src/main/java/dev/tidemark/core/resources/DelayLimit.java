@@ -5,8 +5,9 @@ import java.time.Duration;
 
 /**
  * The rule by which a queue of a node sheds requests. A burst or a pause sheds nothing, because the queue must have been
- * slow for {@link #OVERLOAD_DURATION}. Neither do a few slow requests, because it must have a backlog. Then it sheds the
- * requests that have waited for {@link #MAX_DELAY}. See journal/node-resources.md. Not thread-safe.
+ * slow for {@link #OVERLOAD_DURATION}. Neither do a few slow requests, because it must have a backlog. Then it keeps
+ * the wait at {@link #MAX_DELAY}, and sheds the requests that have waited a quarter longer, until it has been fast for half of
+ * that duration. See journal/node-resources.md. Not thread-safe.
  */
 final class DelayLimit {
     static final Duration MAX_DELAY = Duration.ofMillis(50);
@@ -18,29 +19,33 @@ final class DelayLimit {
     private final long maxDelayNanos;
     private final long overloadNanos;
     private long lastShortDelayNanos;
+    private long overloadEndNanos;
 
     DelayLimit(EventLoop loop) {
         maxDelayNanos = loop.scaleTimeout(MAX_DELAY.toNanos());
         overloadNanos = loop.scaleTimeout(OVERLOAD_DURATION.toNanos());
         lastShortDelayNanos = loop.getNanoTime();
+        overloadEndNanos = lastShortDelayNanos;
     }
 
     /** Records the time for which the oldest request has waited, which is 0 before one enters an empty queue. */
     void recordDelay(long nowNanos, long delayNanos) {
         if (delayNanos < maxDelayNanos / 2) {
             lastShortDelayNanos = nowNanos;
+        } else if (isOverloaded(nowNanos) || nowNanos - lastShortDelayNanos >= overloadNanos) {
+            overloadEndNanos = nowNanos + overloadNanos / 2;
         }
     }
 
     boolean isOverloaded(long nowNanos) {
-        return nowNanos - lastShortDelayNanos >= overloadNanos;
+        return nowNanos - overloadEndNanos < 0;
     }
 
     boolean isLate(long delayNanos) {
-        return delayNanos >= maxDelayNanos;
+        return delayNanos >= maxDelayNanos + maxDelayNanos / 4;
     }
 
-    long getMaxDelayMillis() {
-        return maxDelayNanos / 1_000_000;
+    long getMaxDelayNanos() {
+        return maxDelayNanos;
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The searches and document lookups of a {@link CpuScheduler}. Gateways send reads in batches, and a short one takes
  * less time than waking a thread with cold caches. So workers start by the expected duration of the queued reads, and
  * complete them together. A read that is unexpectedly slow delays the others by one or two {@link #CHECK_INTERVAL}s, after
- * which further workers start. See journal/search-speed.md. Thread-safe.
+ * which further workers start. See journal/search-speed.md. {@link FairQueue} orders and sheds the new reads. Thread-safe.
  */
 public final class ReadQueue {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(2);
@@ -33,18 +33,12 @@ public final class ReadQueue {
     /** A further worker starts if a new read is expected to wait for this long. */
     private static final long MAX_EXPECTED_WAIT_NANOS = 300_000;
 
-    private static final int AVERAGED_READ_COUNT = 16;
+    private static final String FULL_MESSAGE = "is at [search.queue_size]";
 
-    /** More queued reads than this for each possible worker are a backlog. */
-    private static final int QUEUED_TASKS_PER_WORKER = 8;
+    private static final int AVERAGED_READ_COUNT = 16;
 
     /** The queueing delay from which background work gets only its minimum share. */
     private static final long SUSPENSION_DELAY_NANOS = Duration.ofMillis(10).toNanos();
-
-    /** The queueing delay at which a read is shed, once half of it has lasted for {@link #OVERLOAD_NANOS}. */
-    private static final long SHEDDING_DELAY_NANOS = Duration.ofMillis(200).toNanos();
-
-    private static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The time constant of the mean in {@link #getRecentDelayMicros}. */
     private static final double DELAY_AVERAGING_NANOS = 200e6;
@@ -67,15 +61,15 @@ public final class ReadQueue {
     private final Threads threads;
     private final IntUnaryOperator reservedCores;
     private final Timer delayTimer;
+    private final RejectedExecutionException overloadFailure;
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile boolean delayed;
 
     // All guarded by this.
-    private final Queue<Task<?>> firstRounds = new ArrayDeque<>();
+    private final FairQueue<Task<?>> firstRounds;
     private final Queue<Task<?>> laterRounds = new ArrayDeque<>();
     private List<Task<?>> finishedTasks = new ArrayList<>();
     private long firstFinishedNanos;
-    private long lastShortDelayNanos;
     private long lastCheckNanos;
     private long delayedNanos;
     private double recentWaitNanos;
@@ -87,17 +81,29 @@ public final class ReadQueue {
     private boolean checkScheduled;
     private boolean closed;
 
-    private static final class Task<R> {
+    private static final class Task<R> implements FairQueue.Read {
         final CompletableFuture<R> future = new CompletableFuture<>();
         final Supplier<R> read;
+        final int shape;
         final long submittedNanos;
 
         @Nullable
         Runnable completion;
 
-        Task(Supplier<R> read, long submittedNanos) {
+        Task(Supplier<R> read, int shape, long submittedNanos) {
+            this.shape = shape;
             this.read = read;
             this.submittedNanos = submittedNanos;
+        }
+
+        @Override
+        public int getShape() {
+            return shape;
+        }
+
+        @Override
+        public long getSubmittedNanos() {
+            return submittedNanos;
         }
 
         void executeRead() {
@@ -119,8 +125,11 @@ public final class ReadQueue {
         this.loop = loop;
         this.limits = limits;
         this.threads = threads;
+        firstRounds = new FairQueue<>(loop, limits.workerCount());
         this.reservedCores = reservedCores;
         lastAveragingNanos = loop.getNanoTime();
+        overloadFailure = new RejectedExecutionException("is overloaded: reads wait for over "
+                + loop.scaleTimeout(DelayLimit.MAX_DELAY.toNanos()) / 1_000_000 + " ms");
         delayTimer = metrics.timer("tidemark.search.queue.delay");
         Gauge.builder("tidemark.search.queue.size", this, ReadQueue::getQueueSize)
                 .register(metrics);
@@ -134,17 +143,27 @@ public final class ReadQueue {
      * a {@link RejectedExecutionException} whose message continues "the search queue".
      *
      * @param laterRound whether an earlier round of the same search has run. It precedes new reads and is not shed.
+     * @param shape a hash that reads of a similar cost share
      */
-    public <R> CompletableFuture<R> submitRead(boolean laterRound, Supplier<R> read) {
-        Task<R> task = new Task<>(read, loop.getNanoTime());
+    public <R> CompletableFuture<R> submitRead(boolean laterRound, int shape, Supplier<R> read) {
+        Task<R> task = new Task<>(read, shape, loop.getNanoTime());
         synchronized (this) {
             int precedingCount = runningCount + (laterRound ? laterRounds.size() : getQueueSize());
-            if (closed || precedingCount - limits.workerCount() >= limits.queueSize()) {
+            if (closed
+                    || (precedingCount - limits.workerCount() >= limits.queueSize()
+                            && (laterRound || !tryEvictRead(task)))) {
                 return CompletableFuture.failedFuture(
-                        new RejectedExecutionException(closed ? "is closed" : "is at [search.queue_size]"));
+                        new RejectedExecutionException(closed ? "is closed" : FULL_MESSAGE));
             }
-            lastShortDelayNanos = getQueueSize() == 0 ? task.submittedNanos : lastShortDelayNanos;
-            (laterRound ? laterRounds : firstRounds).add(task);
+            if (!laterRound && !firstRounds.admitsRead(shape, task.submittedNanos)) {
+                return CompletableFuture.failedFuture(overloadFailure);
+            }
+            if (laterRound) {
+                laterRounds.add(task);
+                firstRounds.chargeRead(shape);
+            } else {
+                firstRounds.addRead(task);
+            }
             // A worker that runs no read may still be encoding a large response.
             boolean hasBusyWorker = workerCount > 0;
             int waitingCount = getQueueSize() - (workerCount - runningCount);
@@ -173,7 +192,7 @@ public final class ReadQueue {
     }
 
     synchronized int getQueueSize() {
-        return firstRounds.size() + laterRounds.size();
+        return firstRounds.getSize() + laterRounds.size();
     }
 
     /** Returns whether a queued read has waited for {@link #SUSPENSION_DELAY_NANOS}. */
@@ -182,7 +201,7 @@ public final class ReadQueue {
     }
 
     synchronized LoadState getLoadState() {
-        boolean overloaded = hasBacklog() && isOverloaded(loop.getNanoTime());
+        boolean overloaded = firstRounds.isOverloaded(loop.getNanoTime());
         return new LoadState(getRecentDelayMicros(), getQueueSize(), delayed, overloaded);
     }
 
@@ -198,15 +217,11 @@ public final class ReadQueue {
         lastAveragingNanos = nowNanos;
         recentWaitNanos *= retainedRatio;
         recentReadCount *= retainedRatio;
-        return Math.round((recentWaitNanos + getWaitNanos(firstRounds, nowNanos)) / (recentReadCount + 1) / 1_000);
+        return Math.round((recentWaitNanos + firstRounds.getDelayNanos(nowNanos)) / (recentReadCount + 1) / 1_000);
     }
 
     private boolean hasBacklog() {
-        return getQueueSize() > limits.workerCount() * QUEUED_TASKS_PER_WORKER;
-    }
-
-    private boolean isOverloaded(long nowNanos) {
-        return nowNanos - lastShortDelayNanos >= loop.scaleTimeout(OVERLOAD_NANOS);
+        return getQueueSize() > limits.workerCount() * DelayLimit.BACKLOG_FACTOR;
     }
 
     /** A backlog would occupy every core, so it leaves those that other work is entitled to. */
@@ -237,7 +252,9 @@ public final class ReadQueue {
         }
         long nowNanos = loop.getNanoTime();
         shedReads(nowNanos);
-        long waitNanos = Math.max(getWaitNanos(firstRounds, nowNanos), getWaitNanos(laterRounds, nowNanos));
+        long waitNanos = Math.max(
+                firstRounds.getDelayNanos(nowNanos),
+                laterRounds.isEmpty() ? 0 : nowNanos - laterRounds.element().submittedNanos);
         delayedNanos += delayed ? nowNanos - lastCheckNanos : 0;
         lastCheckNanos = nowNanos;
         delayed = waitNanos >= loop.scaleTimeout(SUSPENSION_DELAY_NANOS);
@@ -253,26 +270,20 @@ public final class ReadQueue {
         }
     }
 
-    /** Sheds only a backlog, so that a few slow reads all run. */
     private void shedReads(long nowNanos) {
-        long delayNanos = loop.scaleTimeout(SHEDDING_DELAY_NANOS);
-        if (getWaitNanos(firstRounds, nowNanos) < delayNanos / 2) {
-            lastShortDelayNanos = nowNanos;
-        }
-        RejectedExecutionException failure = null;
-        while (hasBacklog() && isOverloaded(nowNanos) && getWaitNanos(firstRounds, nowNanos) >= delayNanos) {
-            if (failure == null) {
-                failure = new RejectedExecutionException(
-                        "is overloaded: the read waited for over " + delayNanos / 1_000_000 + " ms");
-            }
-            Task<?> task = firstRounds.remove();
-            task.setFailure(failure);
-            finishedTasks.add(task);
-        }
+        List<Task<?>> shedTasks = new ArrayList<>();
+        firstRounds.shedLateReads(nowNanos, shedTasks);
+        shedTasks.forEach(task -> task.setFailure(overloadFailure));
+        finishedTasks.addAll(shedTasks);
     }
 
-    private static long getWaitNanos(Queue<Task<?>> queue, long nowNanos) {
-        return queue.isEmpty() ? 0 : nowNanos - queue.element().submittedNanos;
+    private boolean tryEvictRead(Task<?> newTask) {
+        Task<?> evicted = firstRounds.evictRead(newTask.shape, newTask.submittedNanos);
+        if (evicted != null) {
+            evicted.setFailure(new RejectedExecutionException(FULL_MESSAGE));
+            finishedTasks.add(evicted);
+        }
+        return evicted != null;
     }
 
     /** One thread's share of the queue. It alternates between the two methods, until the first returns false. */
@@ -302,8 +313,9 @@ public final class ReadQueue {
     private synchronized @Nullable Task<?> takeTask() {
         if (getQueueSize() > 0 && workerCount <= computeWorkerLimit()) {
             runningCount++;
-            Task<?> task = laterRounds.isEmpty() ? firstRounds.remove() : laterRounds.remove();
-            recentWaitNanos += (double) (loop.getNanoTime() - task.submittedNanos);
+            long nowNanos = loop.getNanoTime();
+            Task<?> task = laterRounds.isEmpty() ? firstRounds.takeRead(nowNanos) : laterRounds.remove();
+            recentWaitNanos += (double) (nowNanos - task.submittedNanos);
             recentReadCount++;
             return task;
         }
@@ -319,6 +331,7 @@ public final class ReadQueue {
         long nowNanos = loop.getNanoTime();
         firstFinishedNanos = finishedTasks.isEmpty() ? nowNanos : firstFinishedNanos;
         finishedTasks.add(task);
+        firstRounds.recordCost(task.shape, nowNanos - startNanos);
         meanReadNanos +=
                 (Math.min(nowNanos - startNanos, CHECK_INTERVAL.toNanos()) - meanReadNanos) / AVERAGED_READ_COUNT;
         // A single running read may be a slow one.

@@ -14,6 +14,17 @@ public interface EventLoop extends Executor {
         void cancel();
     }
 
+    /** Returns whether the caller is a task of this loop. */
+    boolean inEventLoop();
+
+    /** Throws unless the caller is a task of this loop. A class that is confined to it calls this at its entry points. */
+    default void checkInEventLoop() {
+        if (!inEventLoop()) {
+            throw new IllegalStateException(
+                    "thread [" + Thread.currentThread().getName() + "] uses state that is confined to an event loop");
+        }
+    }
+
     /** Returns monotonic time, comparable only within one process. */
     long getNanoTime();
 

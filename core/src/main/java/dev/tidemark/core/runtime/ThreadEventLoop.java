@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link EventLoop} on one daemon thread. A task's exception goes to the thread's uncaught exception handler. Tasks
@@ -16,6 +17,9 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private final ScheduledThreadPoolExecutor executor;
     private final int timerScale;
 
+    /** Only a thread that has written it can find itself there, so it need not be volatile. */
+    private @Nullable Thread loopThread;
+
     public ThreadEventLoop(String threadName) {
         this(threadName, 1);
     }
@@ -27,7 +31,12 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        executor.execute(reportFailure(task));
+        executor.execute(wrapTask(task));
+    }
+
+    @Override
+    public boolean inEventLoop() {
+        return Thread.currentThread().equals(loopThread);
     }
 
     @Override
@@ -42,13 +51,13 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        Future<?> future = executor.schedule(reportFailure(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        Future<?> future = executor.schedule(wrapTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
     }
 
     @Override
     public Timer schedulePeriodically(Duration interval, Runnable task) {
-        PeriodicTimer timer = new PeriodicTimer(timerScale * interval.toNanos(), reportFailure(task));
+        PeriodicTimer timer = new PeriodicTimer(timerScale * interval.toNanos(), wrapTask(task));
         timer.scheduleNextRun();
         return timer;
     }
@@ -96,8 +105,9 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         }
     }
 
-    private static Runnable reportFailure(Runnable task) {
+    private Runnable wrapTask(Runnable task) {
         return () -> {
+            loopThread = Thread.currentThread();
             try {
                 task.run();
             } catch (RuntimeException | Error e) {

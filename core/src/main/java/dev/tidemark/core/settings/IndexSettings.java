@@ -24,5 +24,8 @@ public final class IndexSettings {
     /** The chunks that one node has requested and not yet indexed, over all of its backfills. */
     public static final Setting<Integer> BACKFILL_WINDOW_CHUNKS = Setting.ofInt("backfill.window_chunks", 96, 1);
 
+    /** The share of an index node's cores that a rebuild gets whatever the searches need. It also uses idle cores. */
+    public static final Setting<Double> REBUILD_CPU_RATIO = Setting.ofRatio("rebuild.cpu_ratio", 0.25);
+
     private IndexSettings() {}
 }

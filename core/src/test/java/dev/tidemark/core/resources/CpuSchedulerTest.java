@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget;
+import dev.tidemark.core.settings.IndexSettings;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -141,15 +142,15 @@ class CpuSchedulerTest {
     private static ThreadResources createResources(int coreCount, SimpleMeterRegistry metrics) {
         return new ThreadResources(
                 List.of(Role.INDEX),
-                new Settings(Map.of(CpuScheduler.REBUILD_CPU_RATIO.key(), "0.03125")),
+                new Settings(Map.of(IndexSettings.REBUILD_CPU_RATIO.key(), "0.03125")),
                 metrics,
                 new ThreadResources.Machine(coreCount, new HeapBudget(1L << 30, 1)),
                 Runnable::run);
     }
 
     private void delaySearches() {
-        scheduler.getReadQueue().submitRead(false, readsReleased::join);
-        scheduler.getReadQueue().submitRead(false, readsReleased::join);
+        scheduler.getReadQueue().submitRead(false, 0, readsReleased::join);
+        scheduler.getReadQueue().submitRead(false, 0, readsReleased::join);
         waitUntil(scheduler.getReadQueue()::isDelayed);
     }
 

@@ -244,6 +244,7 @@ public final class Proposer {
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
     public void proposeDocument(DocumentRecord record, int recordBytes, double cost) {
+        loop.checkInEventLoop();
         addRecord(record);
 
         open.recordBytes += recordBytes;
@@ -262,6 +263,7 @@ public final class Proposer {
      * @param requestId the client's change that gets a receipt in the same entry, if any
      */
     public CompletableFuture<@Nullable Void> proposeCatalog(Catalog next, @Nullable UUID requestId) {
+        loop.checkInEventLoop();
         if (!open.records.isEmpty()) {
             sealProposal(false);
         }
@@ -320,6 +322,7 @@ public final class Proposer {
 
     /** Ticks after the records proposed so far, without waiting for the whole tick interval. */
     public void requestTick() {
+        loop.checkInEventLoop();
         if (!stopped && hasRecordsAfterTick()) {
             tickRequested = true;
             scheduleSeal(computeTickDeadlineNanos());

@@ -486,10 +486,15 @@ final class LuceneWriter implements ShardWriter {
 
         @Override
         public <T> CompletableFuture<T> submitFlush(IOSupplier<T> flush) {
-            return BackgroundTasks.startTask(node.getResources().getExecutor(getFlushClass(), shard), () -> {
-                node.getDiskBudget().checkFlush(segmentBytes);
-                return flush.get();
-            });
+            return submitFlush("index-flush", flush);
+        }
+
+        private <T> CompletableFuture<T> submitFlush(String threadName, IOSupplier<T> flush) {
+            return BackgroundTasks.startTask(
+                    threadName, node.getResources().getExecutor(getFlushClass(), shard), () -> {
+                        node.getDiskBudget().checkFlush(segmentBytes);
+                        return flush.get();
+                    });
         }
 
         @Override
@@ -513,8 +518,9 @@ final class LuceneWriter implements ShardWriter {
         @Override
         public CompletableFuture<UpdateTable> submitMerge(boolean freesHeap, IOSupplier<UpdateTable> task) {
             return freesHeap
-                    ? submitFlush(task)
-                    : BackgroundTasks.startTask(node.getResources().getExecutor(WorkClass.MAINTENANCE, shard), task);
+                    ? submitFlush("index-update-merge", task)
+                    : BackgroundTasks.startTask(
+                            "index-update-merge", node.getResources().getExecutor(WorkClass.MAINTENANCE, shard), task);
         }
 
         @Override

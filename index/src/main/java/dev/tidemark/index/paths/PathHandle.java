@@ -27,7 +27,11 @@ public final class PathHandle {
     /** The result is valid until the caller's lease, which it opened before this call, is closed. */
     public @Nullable PathVersion findVersion() {
         owner.getUsage().recordSearch();
-        return version;
+        PathVersion current = version;
+        if (current != null) {
+            CopyLeases.checkLeaseIsOpen();
+        }
+        return current;
     }
 
     /** Like {@link #findVersion} for one field, which it credits. */

@@ -12,6 +12,14 @@ import org.apache.lucene.util.IOUtils;
 public final class BackgroundTasks {
     private BackgroundTasks() {}
 
+    /** {@code executor} must give {@code task} a thread of its own, which takes {@code threadName}. */
+    public static <T> CompletableFuture<T> startTask(String threadName, Executor executor, IOSupplier<T> task) {
+        return startTask(executor, () -> {
+            Thread.currentThread().setName(threadName);
+            return task.get();
+        });
+    }
+
     public static <T> CompletableFuture<T> startTask(Executor executor, IOSupplier<T> task) {
         return CompletableFuture.supplyAsync(
                 () -> {

@@ -110,6 +110,7 @@ public final class TaskScope {
     }
 
     public void scheduleTask(Duration delay, Runnable task) {
+        loop.checkInEventLoop();
         loop.schedule(delay, () -> {
             if (isOpen()) {
                 task.run();
@@ -118,6 +119,7 @@ public final class TaskScope {
     }
 
     public void reportFailure(Throwable failure) {
+        loop.checkInEventLoop();
         if (isOpen()) {
             onFailure.accept(failure);
         }
@@ -139,6 +141,7 @@ public final class TaskScope {
     }
 
     private void addRunningTasks(int delta) {
+        loop.checkInEventLoop();
         runningTaskCount += delta;
         if (closed && runningTaskCount == 0) {
             drained.complete(null);

@@ -64,6 +64,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardSearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSearchService.class);
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
+    private static final int INSPECTION_SHAPE = -1;
     private static final int SEARCHES_PER_DISTANCE_SAMPLE = 16;
 
     /** Keeps the paths of the ticks at the read point, whatever {@code search.cache_ratio} is. */
@@ -203,6 +204,8 @@ public final class ShardSearchService implements AutoCloseable {
                 request.body().length <= MAX_PARSED_AHEAD_BYTES);
         return submitRead(
                         request.exhaustive(),
+                        SearchShape.computeShape(request.indexName(), request.body())
+                                + (request.fetch() == null ? 0 : 1),
                         views,
                         deadline,
                         (_, budget) -> executeSearch(request, parsing::takeResult, views, limits, deadline, budget))
@@ -217,7 +220,7 @@ public final class ShardSearchService implements AutoCloseable {
         activeSearches.add(search);
         Function<ShardView, LiveSearcher> searchers = view -> new VectorSearcher(
                 view, Segment.getCachedShard(view, cache, this::handleBuildFailure), deadline::throwIfExpired);
-        return submitRead(false, request.watermark(), request.shards(), deadline, (views, budget) -> {
+        return submitRead(INSPECTION_SHAPE, request.watermark(), request.shards(), deadline, (views, budget) -> {
                     try (CopyLeases.Lease _ = cache.openLease()) {
                         return ShardInspection.inspectShards(request, views, searchers, limits, deadline, budget);
                     }
@@ -279,7 +282,10 @@ public final class ShardSearchService implements AutoCloseable {
             return CompletableFuture.completedFuture(new FoundDocuments(List.of()));
         }
         SearchDeadline deadline = new SearchDeadline(context.loop(), limits.timeout());
-        return submitRead(false, request.watermark(), shards, deadline, (views, budget) -> {
+        int idCount = request.lookups().stream()
+                .mapToInt(lookup -> lookup.ids().size())
+                .sum();
+        return submitRead(Integer.highestOneBit(idCount), request.watermark(), shards, deadline, (views, budget) -> {
             List<Put> documents = new ArrayList<>();
 
             for (int i = 0; i < views.size(); i++) {
@@ -322,12 +328,12 @@ public final class ShardSearchService implements AutoCloseable {
 
     /** Acquires the views before queueing: the replicas release a tick soon after the read point has passed it. */
     private <R> CompletableFuture<R> submitRead(
-            boolean laterRound,
+            int shape,
             long watermark,
             List<ShardId> shards,
             SearchDeadline deadline,
             BiFunction<List<ShardView>, FetchBudget, R> read) {
-        return readViews(watermark, shards, views -> submitRead(laterRound, views, deadline, read));
+        return readViews(watermark, shards, views -> submitRead(false, shape, views, deadline, read));
     }
 
     /** {@code read} must close the views. */
@@ -344,6 +350,7 @@ public final class ShardSearchService implements AutoCloseable {
 
     private <R> CompletableFuture<R> submitRead(
             boolean laterRound,
+            int shape,
             List<ShardView> views,
             SearchDeadline deadline,
             BiFunction<List<ShardView>, FetchBudget, R> read) {
@@ -351,7 +358,7 @@ public final class ShardSearchService implements AutoCloseable {
                 new FetchBudget(limits, memory.getAccount(MemoryPool.LARGE_READS), memory.getHeapPressure());
         deadline.setBudget(budget);
         CompletableFuture<R> response = new CompletableFuture<>();
-        queueAttempt(laterRound, deadline, () -> executeRead(views, budget, read))
+        queueAttempt(laterRound, shape, deadline, () -> executeRead(views, budget, read))
                 .whenComplete((value, failure) -> {
                     // The transport encodes the response when it completes, so the permit also covers those copies.
                     try (budget) {
@@ -369,17 +376,18 @@ public final class ShardSearchService implements AutoCloseable {
     }
 
     /** An attempt that lacks a permit is repeated once it has it. If the deadline passes first, the repetition fails at once. */
-    private <R> CompletableFuture<R> queueAttempt(boolean laterRound, SearchDeadline deadline, Supplier<R> attempt) {
+    private <R> CompletableFuture<R> queueAttempt(
+            boolean laterRound, int shape, SearchDeadline deadline, Supplier<R> attempt) {
         AtomicBoolean started = new AtomicBoolean();
         return readQueue
-                .submitRead(laterRound, () -> {
+                .submitRead(laterRound, shape, () -> {
                     started.set(true);
                     return attempt.get();
                 })
                 .exceptionallyCompose(failure -> {
                     if (Futures.unwrapFailure(failure) instanceof FetchBudget.PermitPendingException pending) {
                         return deadline.limitWait(pending.permit)
-                                .thenCompose(_ -> queueAttempt(true, deadline, () -> {
+                                .thenCompose(_ -> queueAttempt(true, shape, deadline, () -> {
                                     deadline.throwIfExpired();
                                     return attempt.get();
                                 }));

@@ -221,7 +221,7 @@ class LuceneWriterTest {
                 await().atMost(Duration.ofMinutes(1))
                         .pollDelay(Duration.ZERO)
                         .until(() -> Thread.getAllStackTraces().keySet().stream()
-                                .noneMatch(thread -> thread.getName().matches("Lucene Merge.*|index-merge-selection")));
+                                .noneMatch(thread -> thread.getName().matches("Lucene Merge.*|blocking")));
             }
             await().atMost(Duration.ofMinutes(1)).until(() -> {
                 writer.openSnapshot().close();
@@ -275,6 +275,27 @@ class LuceneWriterTest {
                 assertThat(listCoreKeys(snapshot.getLeaves())).isNotEmpty().allMatch(warmedKeys::contains);
             }
         }
+    }
+
+    @Test
+    void flushesAndMergesYieldTheirCoreAsTheyWrite() throws IOException {
+        Set<Boolean> yieldsInMerge = ConcurrentHashMap.newKeySet();
+        node.getResources().getScheduler().addQuantumListener(() -> {
+            if (StackWalker.getInstance()
+                    .walk(frames -> frames.anyMatch(
+                            frame -> frame.getClassName().startsWith(YieldingDirectory.class.getName() + "$")))) {
+                yieldsInMerge.add(Thread.currentThread().getName().startsWith("Lucene Merge Thread"));
+            }
+        });
+        try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
+            writer.setBufferBytes(BUFFER_BYTES);
+            for (int tick = 0; tick < 2_000 && yieldsInMerge.size() < 2; tick++) {
+                applyRandomRecords(writer, true);
+                writer.openSnapshot().close();
+            }
+        }
+
+        assertThat(yieldsInMerge).containsExactlyInAnyOrder(false, true);
     }
 
     @Test

@@ -207,8 +207,8 @@ class AccessPathsTest {
             segment.publishTick();
         }
         assertThat(findVersion(pinned)).isNull();
-        assertThat(getHandle(pinned).findColumn(pinned.state(), "views")).isNull();
-        assertColumn(getHandle(pinned).findColumn(pinned.state(), "price"), pinned, "price");
+        assertThat(findColumn(pinned, "views")).isNull();
+        assertColumn(findColumn(pinned, "price"), pinned, "price");
 
         useColumn(pinned, "views");
         assertThat(findVersion(pinned)).as("after searches within one second").isNull();
@@ -258,6 +258,16 @@ class AccessPathsTest {
         assertVersion(findVersion(tick), tick);
         advanceSeconds(1);
         assertThat(findVersion(tick)).isNull();
+    }
+
+    @Test
+    void refusesAReadWithoutALease() throws IOException {
+        UpdatedSegment segment = openSegment(1, 1);
+        forceAllPaths(1);
+        PathHandle handle = getHandle(segment.getTick());
+        manager.openLease().close();
+
+        assertThatIllegalStateException().isThrownBy(handle::findVersion).withMessageContaining("without a lease");
     }
 
     @Test
@@ -407,9 +417,15 @@ class AccessPathsTest {
                         || List.of("brand", "location").contains(path.fieldName()));
     }
 
+    private Column findColumn(Tick tick, String fieldName) {
+        try (CopyLeases.Lease _ = manager.openLease()) {
+            return getHandle(tick).findColumn(tick.state(), fieldName);
+        }
+    }
+
     private void useColumn(Tick tick, String fieldName) {
         for (int i = 0; i < 100_000; i++) {
-            getHandle(tick).findColumn(tick.state(), fieldName);
+            findColumn(tick, fieldName);
         }
         advanceSeconds(1);
     }
@@ -419,7 +435,9 @@ class AccessPathsTest {
     }
 
     private PathVersion findVersion(Tick tick) {
-        return getHandle(tick).findVersion();
+        try (CopyLeases.Lease _ = manager.openLease()) {
+            return getHandle(tick).findVersion();
+        }
     }
 
     private void advanceSeconds(long seconds) {

@@ -3,6 +3,7 @@ package dev.tidemark.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.index.paths.AccessPathManager;
+import dev.tidemark.index.paths.CopyLeases;
 import dev.tidemark.index.paths.DerivedFields;
 import dev.tidemark.index.paths.ForcedPaths;
 import dev.tidemark.index.search.aggregation.AggregationCache;
@@ -79,7 +80,9 @@ class DerivedFieldsTest {
                 .map(searchedSegment -> searchedSegment.data())
                 .max(Comparator.comparingInt(CachedSegment::getMaxDoc))
                 .orElseThrow();
-        assertThat(DERIVED_NAMES).allMatch(name -> segment.findColumn(name) != null);
+        try (CopyLeases.Lease _ = replica.cache.openLease()) {
+            assertThat(DERIVED_NAMES).allMatch(name -> segment.findColumn(name) != null);
+        }
     }
 
     private static void assertEqualSamples(ReplicaFixture replica, ShardView view, ShardView reference) {

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegisterProtocol;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Tick;
@@ -7,8 +8,14 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Request;
+import java.util.HashMap;
+import java.util.Map;
 
-/** The checkers of I3 to I9. Each is called by every event that can violate its invariant. */
+/**
+ * The checkers of I3 to I9. Each is called by every event that can violate its invariant.
+ *
+ * @param searchDelays the microseconds that each region has last reported to home
+ */
 record Checkers(
         PublishedPoints points,
         OrderChecker order,
@@ -17,7 +24,8 @@ record Checkers(
         FreshnessChecker freshness,
         BulkChecker bulk,
         CutoverChecker cutover,
-        RestartChecker restart) {
+        RestartChecker restart,
+        Map<String, Long> searchDelays) {
 
     Checkers(Checker.Reference reference, Settings settings) {
         this(
@@ -28,7 +36,8 @@ record Checkers(
                 new FreshnessChecker(reference),
                 new BulkChecker(reference, settings),
                 new CutoverChecker(reference),
-                new RestartChecker(reference));
+                new RestartChecker(reference),
+                new HashMap<>());
     }
 
     /** Takes a read point that has left the relays of {@code region}. */
@@ -43,6 +52,9 @@ record Checkers(
 
     void checkResponse(Address responder, Request<?> request, Object response) {
         restart.checkResponse(responder, request, response);
+        if (request instanceof RegionReport report) {
+            searchDelays.put(report.status().region(), report.searchDelayMicros());
+        }
         if (request instanceof RegisterProtocol.Exchange(Tick candidate, long _)) {
             durability.recordVote(responder.node());
             cutover.recordCandidate(responder.node(), candidate);

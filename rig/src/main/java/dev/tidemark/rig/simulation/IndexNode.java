@@ -17,8 +17,10 @@ import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.protocol.shard.ShardSearchRequest;
 import dev.tidemark.simulator.SimulatedDisk;
+import dev.tidemark.simulator.SimulatedResources;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +44,9 @@ final class IndexNode {
     /** The documents of all requested shards. */
     record ScanResponse(List<DocumentRecord.Put> documents) {}
 
+    /** A read with a {@code cpuTime} passes the node's read queue. Any other is answered after a random delay. */
+    record ReadCost(SimulatedResources resources, Duration cpuTime) {}
+
     private final NodeSpec spec;
     private final MemoryNodeStorage storage;
     private final Checkers checkers;
@@ -49,7 +54,12 @@ final class IndexNode {
     private final Map<ShardId, ReplicaStatus> statuses = new LinkedHashMap<>();
     private int failureCount;
 
-    IndexNode(RoleContext context, MemoryNodeStorage storage, Executor positionExecutor, Checkers checkers) {
+    IndexNode(
+            RoleContext context,
+            MemoryNodeStorage storage,
+            Executor positionExecutor,
+            Checkers checkers,
+            ReadCost readCost) {
         this.spec = context.node();
         this.storage = storage;
         this.checkers = checkers;
@@ -71,8 +81,8 @@ final class IndexNode {
         context.endpoint()
                 .onRequest(
                         ScanRequest.class,
-                        context.resources().getExecutor(WorkClass.APPLY),
-                        (_, request) -> CompletableFuture.completedFuture(scanShards(request)));
+                        readCost.cpuTime().isZero() ? context.resources().getExecutor(WorkClass.APPLY) : context.loop(),
+                        (_, request) -> queueResponse(scanShards(request), readCost));
     }
 
     Map<ShardId, ReplicaStatus> getStatuses() {
@@ -87,6 +97,23 @@ final class IndexNode {
     boolean holdsTick(ShardId shard, Tick tick) {
         ReplicaStatus status = statuses.get(shard);
         return status != null && status.heldTicks().contains(tick);
+    }
+
+    /** As a search does, the read has acquired its tick before it waits. */
+    private static CompletableFuture<ScanResponse> queueResponse(ScanResponse response, ReadCost cost) {
+        if (cost.cpuTime().isZero()) {
+            return CompletableFuture.completedFuture(response);
+        }
+        return cost.resources()
+                .getScheduler()
+                .getReadQueue()
+                .submitRead(false, 0, () -> {
+                    cost.resources().consumeCpu(cost.cpuTime());
+                    return response;
+                })
+                .exceptionally(failure -> {
+                    throw ApiException.rejected("the search queue " + failure.getMessage());
+                });
     }
 
     private ScanResponse scanShards(ScanRequest request) {

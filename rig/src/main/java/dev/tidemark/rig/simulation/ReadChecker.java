@@ -18,6 +18,7 @@ import java.util.Optional;
 /** I4: every response and every held tick is the exact state at its position, and read points never decrease. */
 final class ReadChecker extends Checker {
     private long exactReadCount;
+    private boolean allowsRefusals;
 
     ReadChecker(Reference reference) {
         super("I4", reference);
@@ -59,8 +60,14 @@ final class ReadChecker extends Checker {
         }
     }
 
+    /** Accepts status 429 from now on, in a run that overloads the index nodes. */
+    void allowRefusals() {
+        allowsRefusals = true;
+    }
+
     void checkFailure(String region, Throwable failure) {
-        if (!(Futures.unwrapFailure(failure) instanceof ApiException error && error.getStatus() == 503)) {
+        if (!(Futures.unwrapFailure(failure) instanceof ApiException error
+                && (error.getStatus() == 503 || (allowsRefusals && error.getStatus() == 429)))) {
             reportViolation("a read in region " + region + " fails with " + failure);
         }
     }

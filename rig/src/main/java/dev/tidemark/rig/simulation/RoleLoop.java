@@ -19,6 +19,8 @@ final class RoleLoop implements EventLoop {
     /** Not zero while a blocking task runs. */
     private Supplier<Duration> callbackDelay = () -> Duration.ZERO;
 
+    private boolean runsBlockingTask;
+
     RoleLoop(EventLoop process, RandomGenerator random, IntSupplier delayFactor) {
         this.process = process;
         this.random = random;
@@ -30,7 +32,9 @@ final class RoleLoop implements EventLoop {
         return task -> process.schedule(drawDelay(maxDelayMs).plus(resource.computeBacklog()), () -> {
             Duration delay = drawDelay(maxDelayMs);
             callbackDelay = () -> delay.plus(resource.computeBacklog());
+            runsBlockingTask = true;
             task.run();
+            runsBlockingTask = false;
             callbackDelay = () -> Duration.ZERO;
         });
     }
@@ -38,6 +42,11 @@ final class RoleLoop implements EventLoop {
     @Override
     public void execute(Runnable task) {
         process.schedule(callbackDelay.get(), task);
+    }
+
+    @Override
+    public boolean inEventLoop() {
+        return !runsBlockingTask;
     }
 
     @Override

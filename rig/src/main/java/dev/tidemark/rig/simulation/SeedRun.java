@@ -39,7 +39,7 @@ public record SeedRun(
         }
         Throwable failure = null;
         try {
-            runPhases(cluster, seed % 4 == 3);
+            runPhases(cluster, seed % 4 == 3, seed >= SearchOverloads.FIRST_SEED ? new SearchOverloads(cluster) : null);
         } catch (RuntimeException | AssertionError e) {
             failure = e;
         }
@@ -59,7 +59,8 @@ public record SeedRun(
                 + scenario + "\n  replay with: bin/tidemark simulate --first-seed " + seed + " --seeds 1 --trace";
     }
 
-    private static void runPhases(SimulatedCluster cluster, boolean updatesDefinitions) {
+    private static void runPhases(
+            SimulatedCluster cluster, boolean updatesDefinitions, @Nullable SearchOverloads overloads) {
         Workload workload = new Workload(cluster);
         cluster.startNodes();
         workload.createIndex(Workload.MAIN_INDEX);
@@ -76,6 +77,9 @@ public record SeedRun(
             workload.startDefinitionUpdates();
         }
         cluster.getSimulation().runFor(Duration.ofMillis(cluster.getRandom().nextInt(3_000)));
+        if (overloads != null) {
+            overloads.scheduleRandomOverload();
+        }
         new FaultInjector(cluster, workload).injectFaults();
         new Convergence(cluster, workload).awaitConvergence();
     }

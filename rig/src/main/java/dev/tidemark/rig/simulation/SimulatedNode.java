@@ -17,6 +17,7 @@ import dev.tidemark.simulator.SimulatedResources;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.TopologyGossip;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,6 +34,7 @@ final class SimulatedNode {
     private NodeDisks disks;
     private SimulatedDisk ackMarkerDisk = new SimulatedDisk();
     private boolean slowDisk;
+    private Duration readCpuTime = Duration.ZERO;
 
     /** Incomplete while the disk of the index role hangs. */
     private CompletableFuture<Void> indexDiskResumption = CompletableFuture.completedFuture(null);
@@ -74,6 +76,11 @@ final class SimulatedNode {
 
     NodeDisks createEmptyDisks() {
         return new NodeDisks(new MemoryNodeStorage(spec.name(), cluster.getCheckers()));
+    }
+
+    /** Sets the cost of each read on the index role of later processes. */
+    void setReadCpuTime(Duration readCpuTime) {
+        this.readCpuTime = readCpuTime;
     }
 
     void setSlowDisk(boolean slowDisk) {
@@ -144,7 +151,12 @@ final class SimulatedNode {
                 case RELAY -> relay = startRelay(context, diskExecutor);
                 case INDEX -> {
                     setIndexDispatchers(cluster.getNetwork().getResources(spec.name()), loop);
-                    index = new IndexNode(context, disks.replicas, wrapIndexDisk(Runnable::run), cluster.getCheckers());
+                    index = new IndexNode(
+                            context,
+                            disks.replicas,
+                            wrapIndexDisk(Runnable::run),
+                            cluster.getCheckers(),
+                            new IndexNode.ReadCost(cluster.getNetwork().getResources(spec.name()), readCpuTime));
                 }
                 case GATEWAY -> gateway = new GatewayNode(context, cluster.getCheckers());
             }

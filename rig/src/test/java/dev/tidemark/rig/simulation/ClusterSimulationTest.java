@@ -14,6 +14,7 @@ class ClusterSimulationTest {
     private static final int SEED_COUNT = 1_000 * SEED_PERCENT / 100;
     private static final int LOG_REGIONS_SEED_COUNT = 150 * SEED_PERCENT / 100;
     private static final int ZONES_SEED_COUNT = 100 * SEED_PERCENT / 100;
+    private static final int OVERLOAD_SEED_COUNT = 25 * SEED_PERCENT / 100;
 
     @Test
     void keepsInvariantsAndConvergesForFixedSeeds() {
@@ -28,6 +29,11 @@ class ClusterSimulationTest {
     @Test
     void keepsInvariantsAndReplacesLostNodesAndZonesUnattended() {
         checkSeeds(Scenario.FIRST_ZONES_SEED, ZONES_SEED_COUNT);
+    }
+
+    @Test
+    void keepsInvariantsAndConvergesThroughAnOverloadOfSearches() {
+        checkSeeds(SearchOverloads.FIRST_SEED, OVERLOAD_SEED_COUNT);
     }
 
     @Test

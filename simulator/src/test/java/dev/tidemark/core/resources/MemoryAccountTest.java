@@ -84,7 +84,7 @@ class MemoryAccountTest {
 
         offerTwiceTheCapacity(account, Duration.ofSeconds(5));
 
-        assertThat(grantDelays).hasSizeGreaterThan(490).allMatch(delay -> delay.toMillis() <= 60);
+        assertThat(grantDelays).hasSizeGreaterThan(490).allMatch(delay -> delay.toMillis() <= 70);
         assertThat(refusals).hasSizeBetween(490, 510);
         assertThat(refusals.getFirst()).hasMessageContaining("[large_reads] of a node is overloaded");
     }

@@ -63,7 +63,7 @@ class ReadQueueTest {
     }
 
     private CompletableFuture<Integer> submitBlockedRead(Semaphore permits) {
-        return queue.submitRead(false, () -> acquirePermit(permits));
+        return queue.submitRead(false, 0, () -> acquirePermit(permits));
     }
 
     private static int acquirePermit(Semaphore permits) {
@@ -89,12 +89,12 @@ class ReadQueueTest {
         CompletableFuture<Integer> before = submitBlockedRead(first);
         submitBlockedRead(others);
         first.release();
-        assertThat(queue.submitRead(false, () -> 1)).succeedsWithin(TIMEOUT).isEqualTo(1);
+        assertThat(queue.submitRead(false, 0, () -> 1)).succeedsWithin(TIMEOUT).isEqualTo(1);
         assertThat(before).succeedsWithin(TIMEOUT);
 
         CompletableFuture<Integer> whileAllWorkersBlock = submitBlockedRead(first);
         submitBlockedRead(others);
-        CompletableFuture<Integer> queued = queue.submitRead(false, () -> 2);
+        CompletableFuture<Integer> queued = queue.submitRead(false, 0, () -> 2);
         first.release();
         assertThat(whileAllWorkersBlock).succeedsWithin(TIMEOUT);
         others.release(2);
@@ -117,11 +117,11 @@ class ReadQueueTest {
             return 0;
         };
         for (int i = 0; i < 100; i++) {
-            simulated.submitRead(false, read);
+            simulated.submitRead(false, 0, read);
             workers.remove().run();
         }
 
-        IntStream.range(0, 8).forEach(_ -> simulated.submitRead(false, read));
+        IntStream.range(0, 8).forEach(_ -> simulated.submitRead(false, 0, read));
 
         assertThat(workers).hasSize(expectedWorkerCount);
     }
@@ -134,7 +134,7 @@ class ReadQueueTest {
         List<CompletableFuture<Integer>> running = List.of(submitBlockedRead(first), submitBlockedRead(first));
         await().until(() -> first.getQueueLength() == 2);
         // Later rounds are never shed.
-        IntStream.range(0, 30).forEach(_ -> queue.submitRead(true, () -> acquirePermit(others)));
+        IntStream.range(0, 30).forEach(_ -> queue.submitRead(true, 0, () -> acquirePermit(others)));
         first.release(2);
         running.forEach(result -> assertThat(result).succeedsWithin(TIMEOUT));
         await().during(Duration.ofMillis(100)).until(() -> others.getQueueLength() == 1);
@@ -144,21 +144,24 @@ class ReadQueueTest {
     }
 
     @Test
-    void shedsTheOldestFirstRoundsOfAPersistentBacklogAndRunsLaterRoundsFirst() {
+    void shedsTheLateFirstRoundsOfAPersistentBacklogAndRunsLaterRoundsFirst() {
         Semaphore permits = new Semaphore(0);
         submitBlockedRead(permits);
         submitBlockedRead(permits);
         await().until(() -> permits.getQueueLength() == 2);
         long startNanos = System.nanoTime();
         AtomicInteger executedCount = new AtomicInteger();
-        List<CompletableFuture<Integer>> results = Stream.generate(
-                        () -> queue.submitRead(false, executedCount::incrementAndGet))
-                .limit(100)
-                .toList();
-        CompletableFuture<Integer> laterRound = queue.submitRead(true, executedCount::incrementAndGet);
-        assertThat(results.get(84)).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("over 200 ms");
+        Supplier<CompletableFuture<Integer>> submitter =
+                () -> queue.submitRead(false, 0, executedCount::incrementAndGet);
+        List<CompletableFuture<Integer>> backlog =
+                Stream.generate(submitter).limit(100).toList();
+        assertThat(backlog.getLast()).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("over 50 ms");
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
-        assertThat(queue.isDelayed()).isTrue();
+
+        List<CompletableFuture<Integer>> results =
+                Stream.generate(submitter).limit(15).toList();
+        CompletableFuture<Integer> laterRound = queue.submitRead(true, 0, executedCount::incrementAndGet);
+        await().until(queue::isDelayed);
         permits.release();
         assertThat(laterRound).succeedsWithin(TIMEOUT).isEqualTo(1);
         assertThat(results.getLast()).succeedsWithin(TIMEOUT).isEqualTo(16);
@@ -174,7 +177,8 @@ class ReadQueueTest {
                 .parallel()
                 .mapToObj(number -> {
                     window.acquireUninterruptibly();
-                    return queue.submitRead(false, () -> 100 / (number % 100)).whenComplete((_, _) -> window.release());
+                    return queue.submitRead(false, 0, () -> 100 / (number % 100))
+                            .whenComplete((_, _) -> window.release());
                 })
                 .toList();
         assertThat(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)))
