@@ -42,6 +42,11 @@ public enum ClusterVersion {
         return number + 2;
     }
 
+    /** Returns whether local rebuilds use partitions, which release 0.5.0 can neither build nor replay. */
+    public boolean hasPartitions() {
+        return isAtLeast(V0_6);
+    }
+
     /** Returns the label for a build that announces {@code buildNumber}. Release 0.2.0 announces 0. */
     public static String formatNumber(int buildNumber) {
         return Arrays.stream(values())

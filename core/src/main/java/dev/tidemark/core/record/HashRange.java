@@ -39,6 +39,19 @@ public record HashRange(long start, long end) {
         return start <= hash && hash < end;
     }
 
+    public boolean encloses(HashRange other) {
+        return start <= other.start && other.end <= end;
+    }
+
+    public boolean overlaps(HashRange other) {
+        return Math.max(start, other.start) < Math.min(end, other.end);
+    }
+
+    /** Returns the common hashes of this range and {@code other}, which overlaps it. */
+    public HashRange intersect(HashRange other) {
+        return new HashRange(Math.max(start, other.start), Math.min(end, other.end));
+    }
+
     public long getWidth() {
         return end - start;
     }

@@ -27,5 +27,9 @@ public final class IndexSettings {
     /** The share of an index node's cores that a rebuild gets whatever the searches need. It also uses idle cores. */
     public static final Setting<Double> REBUILD_CPU_RATIO = Setting.ofRatio("rebuild.cpu_ratio", 0.25);
 
+    /** The most documents in one partition of a local rebuild. Each becomes one segment, and a failure of its node loses its work. */
+    public static final Setting<Integer> PARTITION_DOCUMENT_COUNT =
+            Setting.ofInt("rebuild.partition_documents", 2_000_000, 1);
+
     private IndexSettings() {}
 }

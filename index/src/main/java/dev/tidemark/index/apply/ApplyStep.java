@@ -1,5 +1,6 @@
 package dev.tidemark.index.apply;
 
+import java.util.function.Predicate;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
@@ -19,14 +20,14 @@ final class ApplyStep {
 
     private ApplyStep() {}
 
-    /** Passes the document records after {@code afterSeqNo} to {@code sink} in the order of the log, and returns their count. */
-    static int applyBatches(List<Batch> batches, long afterSeqNo, RecordSink sink) throws IOException {
+    /** Passes the document records that match {@code filter} to {@code sink} in the order of the log, and returns their count. */
+    static int applyBatches(List<Batch> batches, Predicate<DocumentRecord> filter, RecordSink sink) throws IOException {
         SequencedMap<String, DocumentRecord> lastRecords = new LinkedHashMap<>();
         long bufferedBytes = 0;
         int recordCount = 0;
         for (Batch batch : batches) {
             for (LogRecord record : batch.decodeRecords()) {
-                if (record instanceof DocumentRecord document && document.seqNo() > afterSeqNo) {
+                if (record instanceof DocumentRecord document && filter.test(document)) {
                     DocumentRecord replaced = lastRecords.get(document.id());
                     DocumentRecord merged = replaced == null ? document : replaced.mergeRecord(document);
                     lastRecords.putLast(document.id(), merged);

@@ -1,5 +1,8 @@
 package dev.tidemark.index.apply;
 
+import dev.tidemark.core.record.DocumentRecord;
+import java.time.Duration;
+import java.util.function.Predicate;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
@@ -60,6 +63,9 @@ public final class ShardApplier {
     /** Null once the writer is exact. */
     private @Nullable Backfill backfill;
 
+    /** Set while the writer consists of partitions, and has not passed the newest one. */
+    private @Nullable BackfillProgress partitionProgress;
+
     /** The newest exact snapshot, if no record has been applied since. This applier holds no reference to it. */
     private @Nullable Snapshot currentSnapshot;
 
@@ -85,7 +91,7 @@ public final class ShardApplier {
      * Subscribes after {@code start}.
      *
      * @param scope for this applier and {@code backfill} alone
-     * @param backfill continues {@code start.backfill()}, or is null if that is
+     * @param backfill continues {@code start.backfill()}, or is null if that is null or has partitions
      */
     public ShardApplier(
             Environment environment,
@@ -111,6 +117,9 @@ public final class ShardApplier {
         subscription = environment.channel().subscribe(appliedSeqNo, history, filter, new StreamListener());
         if (backfill != null) {
             backfill.start(appliedSeqNo, history, this::runNextStep);
+        } else if (start.backfill() != null) {
+            partitionProgress = start.backfill();
+            scope.scheduleTask(Duration.ZERO, this::runNextStep);
         }
     }
 
@@ -121,8 +130,12 @@ public final class ShardApplier {
                 appliedTick,
                 history,
                 exactFromSeqNo,
-                backfill == null ? null : backfill.getProgress(),
+                getBackfillProgress(),
                 definitionSeqNo);
+    }
+
+    private @Nullable BackfillProgress getBackfillProgress() {
+        return backfill == null ? partitionProgress : backfill.getProgress();
     }
 
     /** Returns the position that includes the running step's records, since a step of a slow replica takes seconds. */
@@ -183,12 +196,16 @@ public final class ShardApplier {
         List<Batch> batches = queue.takeStep(owner.getPointSeqNo());
         if (!batches.isEmpty()) {
             runStep(batches, batches.getLast().lastSeqNo(), batches.getLast().tick());
-        } else if (appliedTick != null && backfill != null && isSnapshotDue()) {
+        } else if (appliedTick != null && (backfill != null ? isSnapshotDue() : hasPassedPartitions())) {
             // An idle home sends no further tick, so the backfill's result is opened at the current one.
             runStep(batches, appliedSeqNo, appliedTick);
         } else if (gap != null) {
             owner.onGap(gap);
         }
+    }
+
+    private boolean hasPassedPartitions() {
+        return partitionProgress != null && appliedSeqNo >= partitionProgress.highestMark();
     }
 
     private boolean isSnapshotDue() {
@@ -204,7 +221,7 @@ public final class ShardApplier {
             return;
         }
         currentSnapshot = null;
-        long afterSeqNo = appliedSeqNo;
+        Predicate<DocumentRecord> filter = createRecordFilter();
         RecordSink sink = backfill == null
                 ? record -> writer.applyRecord(record, ShardWriter.Mode.LIVE)
                 : backfill.beginLiveStep(endSeqNo);
@@ -215,7 +232,7 @@ public final class ShardApplier {
         TaskScope.Action applyBatches = () -> environment
                 .metrics()
                 .appliedRecords()
-                .increment(ApplyStep.applyBatches(batches, afterSeqNo, trackingSink));
+                .increment(ApplyStep.applyBatches(batches, filter, trackingSink));
         if (endTick == null || !isSnapshotDue()) {
             scope.submitAction(environment.executor(), applyBatches, () -> {
                 finishStep(batches, endSeqNo, endTick);
@@ -224,7 +241,7 @@ public final class ShardApplier {
             return;
         }
         // Read before the snapshot opens, so that the snapshot holds every chunk before the stored cursor.
-        BackfillProgress progress = backfill == null ? null : backfill.getProgress();
+        BackfillProgress progress = getBackfillProgress();
         progressSnapshotRequested = false;
         scope.submitTask(
                 environment.executor(),
@@ -241,6 +258,12 @@ public final class ShardApplier {
                     }
                     runNextStep();
                 });
+    }
+
+    private Predicate<DocumentRecord> createRecordFilter() {
+        long afterSeqNo = appliedSeqNo;
+        Predicate<DocumentRecord> isNew = record -> record.seqNo() > afterSeqNo;
+        return partitionProgress == null ? isNew : isNew.and(new PartitionFilter(partitionProgress.rangeMarks()));
     }
 
     /** Completes a step without documents on the event loop, and returns whether it was one. */
@@ -280,12 +303,18 @@ public final class ShardApplier {
     }
 
     private void publishSnapshot(Tick tick, @Nullable BackfillProgress progress, Snapshot snapshot) {
+        if (progress != null && progress.conflictsWith(history, tick.seqNo())) {
+            scope.releaseResource(environment.executor(), snapshot);
+            scope.reportFailure(new IllegalStateException("a partition belongs to another history than the stream"));
+            return;
+        }
         boolean completesBackfill = progress != null && progress.isComplete() && tick.seqNo() >= progress.highestMark();
         if (completesBackfill) {
             backfill = null;
+            partitionProgress = null;
             exactFromSeqNo = tick.seqNo();
         }
-        currentSnapshot = backfill == null ? snapshot : null;
+        currentSnapshot = getBackfillProgress() == null ? snapshot : null;
         ShardState state = new ShardState(
                 tick,
                 history,

@@ -82,6 +82,7 @@ public final class CommitCopy {
     private final Set<CommitFile> importedFiles = new LinkedHashSet<>();
 
     private boolean prefetching;
+    private boolean commitFixed;
     private boolean awaitingPoll;
     private boolean paused;
     private boolean transferStarted;
@@ -134,6 +135,13 @@ public final class CommitCopy {
         } else {
             scheduleDescription(getPollInterval(target.base()));
         }
+    }
+
+    /** Fills the empty import {@code commitId} with exactly the described commit. Any failed request ends the copy. */
+    public void startCopy(long commitId, CommitDescription description) {
+        importId = commitId;
+        commitFixed = true;
+        beginTransfer(description, true);
     }
 
     public String getPeerNode() {
@@ -314,7 +322,7 @@ public final class CommitCopy {
 
     /** A peer throttles background work while its searches queue, so a timeout must not discard gigabytes. */
     private void handleChunkFailure(Commit commit, CommitFile file, Throwable failure) {
-        if (environment.serving().getAsBoolean()) {
+        if (commitFixed || environment.serving().getAsBoolean()) {
             abortCopy(failure);
             return;
         }
@@ -361,7 +369,9 @@ public final class CommitCopy {
     }
 
     private void endLease() {
-        environment.endpoint().send(peer, Lane.CONTROL, new CopyEndNotice(shard, describedCommitId));
+        if (!commitFixed) {
+            environment.endpoint().send(peer, Lane.CONTROL, new CopyEndNotice(shard, describedCommitId));
+        }
     }
 
     private void finishImport(ShardState peerState) {

@@ -40,6 +40,7 @@ import org.apache.lucene.util.IOUtils;
 /** One directory per shard, and one heap budget that all writers of the node share. Thread-safe. */
 public final class LuceneNodeStorage implements NodeStorage {
     private static final Pattern SHARD_DIRECTORY_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,9})-(\\d{1,9})");
+    private static final String PARTITIONS_PREFIX = "partitions-";
     private static final long MIN_BUFFER_BYTES = 1 << 20;
     private static final long MAX_BUFFER_BYTES = 256 << 20;
 
@@ -51,6 +52,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes;
     private final OversizedBuffers oversizedBuffers;
+    private final BuildLimits buildLimits;
 
     private final UnreadableCommits unreadableCommits = new UnreadableCommits();
     private final AtomicInteger backfillCount = new AtomicInteger();
@@ -127,6 +129,7 @@ public final class LuceneNodeStorage implements NodeStorage {
                 resources.getMemory().getHeapPressure(),
                 resources.getScheduler()::setBlockingShards);
         backfillLimits = BackfillLimits.createLimits(heap.getBytes(Pool.BACKFILL_BUFFERS), resources.getCoreCount());
+        buildLimits = BuildLimits.createLimits(heap.getBytes(Pool.BACKFILL_BUFFERS), resources.getCoreCount());
         this.path = path;
         segmentCopier = new MemorySegmentCopier(this, path.resolve("segment-copy"));
         this.metrics = metrics;
@@ -140,11 +143,21 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     @Override
     public List<ShardId> listShards() throws IOException {
+        return listDirectories("");
+    }
+
+    @Override
+    public List<ShardId> listPartitionedShards() throws IOException {
+        return listDirectories(PARTITIONS_PREFIX);
+    }
+
+    private List<ShardId> listDirectories(String prefix) throws IOException {
         Files.createDirectories(path);
         FileDisk.syncDirectory(path.resolve(".."));
         try (Stream<Path> children = Files.list(path)) {
-            return children.map(child ->
-                            SHARD_DIRECTORY_NAME.matcher(child.getFileName().toString()))
+            return children.map(child -> child.getFileName().toString())
+                    .filter(name -> name.startsWith(prefix))
+                    .map(name -> SHARD_DIRECTORY_NAME.matcher(name.substring(prefix.length())))
                     .filter(Matcher::matches)
                     .map(name -> new ShardId(
                             Long.parseLong(name.group(1)),
@@ -163,6 +176,25 @@ public final class LuceneNodeStorage implements NodeStorage {
         return storage;
     }
 
+    @Override
+    public ShardStorage openPartitions(ShardId shard, Layout layout) {
+        return new LuceneShardStorage(this, shard, layout, path.resolve(PARTITIONS_PREFIX + shard), _ -> {});
+    }
+
+    @Override
+    public void deletePartitions(ShardId shard) throws IOException {
+        deleteDirectory(path.resolve(PARTITIONS_PREFIX + shard));
+    }
+
+    @Override
+    public int getMaxBuildCount() {
+        return buildLimits.buildCount();
+    }
+
+    int getBuildThreadCount() {
+        return buildLimits.threadCount();
+    }
+
     synchronized void unregisterShard(LuceneShardStorage storage) {
         openShards.remove(storage);
         distributeBufferBudget();
@@ -179,8 +211,12 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     @Override
     public void deleteShard(ShardId shard) throws IOException {
-        unreadableCommits.listCommits(getShardPath(shard)).forEach(unreadableCommits::removeCommit);
-        IOUtils.rm(path.resolve(shard.toString()));
+        deleteDirectory(getShardPath(shard));
+    }
+
+    private void deleteDirectory(Path directory) throws IOException {
+        unreadableCommits.listCommits(directory).forEach(unreadableCommits::removeCommit);
+        IOUtils.rm(directory);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.build.BuildRequest;
+import dev.tidemark.index.build.BuildResult;
+import dev.tidemark.index.store.PartitionTask;
+import org.apache.lucene.util.IOFunction;
 import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
@@ -365,6 +369,48 @@ final class LuceneShardStorage implements ShardStorage {
         }
         writeState(commitId, state);
         return reindexOutdatedDocuments(new Commit(commitId, state));
+    }
+
+    @Override
+    public Commit buildPartition(PartitionTask task) throws IOException {
+        BuildRequest request = new BuildRequest(
+                task.sourceLayout(),
+                task.targetLayout(),
+                task.range(),
+                task.requiresReindexing(),
+                task.limitsSteps(),
+                node.getBuildThreadCount());
+        return createCommit(commitPath -> {
+            BuildResult result = new PartitionBuilder(node, shard)
+                    .buildPartition(
+                            (LuceneSnapshot) task.source(), request, commitPath, task.progressListener()::accept);
+            return task.createState(result.documentCount(), result.unindexedDocumentError());
+        });
+    }
+
+    @Override
+    public Commit assemblePartitions(ShardStorage partitions, List<Long> commitIds, ShardState state)
+            throws IOException {
+        List<Path> partitionPaths = commitIds.stream()
+                .map(((LuceneShardStorage) partitions)::getCommitPath)
+                .toList();
+        return createCommit(commitPath -> {
+            new PartitionBuilder(node, shard).assemblePartitions(partitionPaths, commitPath);
+            return state;
+        });
+    }
+
+    /** {@code writeFiles} fills the empty directory of the commit, which a failure deletes. */
+    private Commit createCommit(IOFunction<Path, ShardState> writeFiles) throws IOException {
+        long id = beginImport();
+        try {
+            ShardState state = writeFiles.apply(getCommitPath(id));
+            writeState(id, state);
+            return new Commit(id, state);
+        } catch (IOException | RuntimeException | InternalError e) {
+            IOUtils.closeWhileHandlingException(() -> deleteCommit(id));
+            throw e;
+        }
     }
 
     @Override

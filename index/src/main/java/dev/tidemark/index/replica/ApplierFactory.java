@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.client.SupersededLogClient;
@@ -12,7 +13,6 @@ import dev.tidemark.index.apply.ShardApplier;
 import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.backfill.ChunkSource;
-import dev.tidemark.index.backfill.LocalChunkSource;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes the start positions of one shard's subscriptions, and starts them. Confined to the event loop. */
 record ApplierFactory(
         NodeServices services,
+        PartitionHost partitionHost,
         TaskScope replicaScope,
         ShardId shard,
         Generation generation,
@@ -72,10 +73,10 @@ record ApplierFactory(
             ChannelClient channel, ShardWriter writer, StreamPosition start, boolean empty, ShardApplier.Owner owner) {
         TaskScope scope = replicaScope.createChild();
         BackfillProgress progress = start.backfill();
-        Backfill backfill = progress == null
+        Backfill backfill = progress == null || progress.hasPartitions()
                 ? null
                 : new Backfill(
-                        createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
+                        createBackfillEnvironment(), scope, shard, services.homeChunks(), writer, progress, empty);
         ShardApplier.Environment environment = new ShardApplier.Environment(
                 (afterSeqNo, history, filter, listener) -> channel.subscribe(
                         afterSeqNo, history, filter, new DefinitionGate(layouts, shard.indexId(), listener)),
@@ -109,13 +110,7 @@ record ApplierFactory(
         return new Backfill.Environment(getExecutors().bulk(), Math.clamp(chunkBytes, 1, 16 << 20), services.metrics());
     }
 
-    private ChunkSource selectSource(BackfillProgress progress) {
-        return generation.source() == Generation.Source.LOCAL && !progress.needsTombstones()
-                ? new LocalChunkSource(services.context(), viewSupplier, services.homeChunks())
-                : services.homeChunks();
-    }
-
-    private HashRange getRange() {
+    HashRange getRange() {
         return HashRange.ofShard(shard.shardNumber(), generation.layout().shardCount());
     }
 }

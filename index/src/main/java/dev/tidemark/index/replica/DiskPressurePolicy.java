@@ -70,7 +70,7 @@ final class DiskPressurePolicy {
             return Optional.empty();
         }
         Predicate<ShardId> hasPeer = shard -> new RecoveryPlanner(region, shard).hasFollowingPeer();
-        Predicate<ShardId> isBackfilling = matchReplica(Replica::isBackfilling);
+        Predicate<ShardId> isBackfilling = matchReplica(Replica::isBuilding);
         // A shard that a peer has built is the cheapest to restore, and after it an unfinished one that a peer builds.
         Optional<ShardId> selected = region.listPlacedShards().stream()
                 .filter(shard -> !region.isServed(shard) && !isEvicted(shard))

@@ -1,5 +1,7 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.partition.PartitionHost;
+import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
@@ -26,18 +28,15 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Serves the other replicas of the region: chunks of the active generation, and the files of commits. */
+/** Serves the other replicas of the region: the files of commits and of partitions. */
 final class PeerRequestHandler {
-    /** A minimum mark is usually past the newest tick, so a request waits for the next one. */
-    private static final Duration MARK_POLL_INTERVAL = Duration.ofMillis(20);
-
-    private static final int MAX_MARK_POLL_COUNT = 250;
-
     private final NodeServices services;
     private final ReplicaManager manager;
+    private final PartitionHost partitionHost;
     private final EventLoop loop;
 
-    PeerRequestHandler(NodeServices services, ReplicaManager manager) {
+    PeerRequestHandler(NodeServices services, ReplicaManager manager, PartitionHost partitionHost) {
+        this.partitionHost = partitionHost;
         this.services = services;
         this.manager = manager;
         loop = services.context().loop();
@@ -45,7 +44,6 @@ final class PeerRequestHandler {
 
     void registerHandlers() {
         Endpoint endpoint = services.context().endpoint();
-        endpoint.onRequest(BackfillRequest.class, loop, (_, request) -> readChunk(request, MAX_MARK_POLL_COUNT));
         endpoint.onRequest(
                 DescribeCommitRequest.class,
                 loop,
@@ -56,41 +54,12 @@ final class PeerRequestHandler {
                 loop,
                 (sender, notice) -> manager.findReplica(notice.shard())
                         .ifPresent(replica -> replica.getCommitManager().endLease(sender.node(), notice.commitId())));
-        endpoint.onMessage(CorruptCopyNotice.class, loop, (_, notice) -> manager.scrubReplica(notice.shard()));
+        endpoint.onMessage(CorruptCopyNotice.class, loop, (_, notice) -> verifyFiles(notice.shard()));
     }
 
-    private CompletableFuture<BackfillChunk> readChunk(BackfillRequest request, int remainingPollCount) {
-        if (request.sinceSeqNo() != 0 || request.range().getWidth() == 0) {
-            throw ApiException.illegalArgument("an index node serves only non-empty ranges with sinceSeqNo 0");
-        }
-        Generation active = manager.findRegion()
-                .flatMap(region -> region.getView().latestCatalog().findIndex(request.indexId()))
-                .map(index ->
-                        index.getActiveGeneration(services.context().node().region()))
-                .orElseThrow(() -> ApiException.unavailable("unknown index id [" + request.indexId() + "]"));
-        int shardCount = active.layout().shardCount();
-        int shardNumber = HashRange.findShard(request.range().start(), shardCount);
-        Replica replica = getReplica(new ShardId(request.indexId(), active.number(), shardNumber));
-        HeldTick held = replica.acquireNewestTick(request.minimumMark()).orElse(null);
-        if (held == null) {
-            if (remainingPollCount == 0) {
-                throw ApiException.unavailable(
-                        "shard " + replica.getShard() + " is behind minimumMark " + request.minimumMark());
-            }
-            return loop.createDelay(MARK_POLL_INTERVAL).thenCompose(_ -> readChunk(request, remainingPollCount - 1));
-        }
-        long end = Math.min(
-                request.range().end(),
-                HashRange.ofShard(shardNumber, shardCount).end());
-        return readReplica(replica, services.getResources().getExecutor(WorkClass.REBUILD), () -> {
-            try (held) {
-                Snapshot.Scan scan =
-                        held.snapshot().scanRange(new HashRange(request.range().start(), end), request.maxBytes());
-                byte[] payload = RecordCodec.encodeRecords(scan.documents(), false);
-                return new BackfillChunk(
-                        scan.range(), held.getSeqNo(), held.state().history(), payload);
-            }
-        });
+    private void verifyFiles(ShardId shard) {
+        manager.scrubReplica(shard);
+        partitionHost.verifyPartitions(shard);
     }
 
     private CompletableFuture<CommitDescription> describeCommit(String peerNode, ShardId shard, boolean exact) {
@@ -101,9 +70,8 @@ final class PeerRequestHandler {
                 .orElseThrow(() -> ApiException.unavailable(
                         "shard " + shard + " has no " + (exact ? "exact " : "") + "commit yet"));
         replica.getCommitManager().renewLease(peerNode, commit.id());
-        return readReplica(
-                replica,
-                services.getExecutors(shard).disk(),
+        return readFiles(
+                shard,
                 () -> new CommitDescription(
                         replica.getOpeningId(), commit, replica.getStorage().listFiles(commit.id())));
     }
@@ -112,16 +80,22 @@ final class PeerRequestHandler {
         if (request.offset() < 0 || request.length() < 0 || request.length() > CommitCopy.MAX_CHUNK_BYTES) {
             throw ApiException.illegalArgument("invalid offset " + request.offset() + " or length " + request.length());
         }
+        ShardStorage storage = partitionHost
+                .findStorage(request.shard(), request.openingId(), request.commitId())
+                .orElseGet(() -> leaseCommit(peerNode, request));
+        return readFiles(
+                request.shard(),
+                () -> FileChunk.ofBytes(
+                        storage.readFile(request.commitId(), request.name(), request.offset(), request.length())));
+    }
+
+    private ShardStorage leaseCommit(String peerNode, FileChunkRequest request) {
         Replica replica = getReplica(request.shard());
         if (request.openingId() != replica.getOpeningId()
                 || !replica.getCommitManager().renewLease(peerNode, request.commitId())) {
             throw ApiException.unavailable("shard " + request.shard() + " has no commit " + request.commitId());
         }
-        return readReplica(
-                replica,
-                services.getExecutors(request.shard()).disk(),
-                () -> FileChunk.ofBytes(replica.getStorage()
-                        .readFile(request.commitId(), request.name(), request.offset(), request.length())));
+        return replica.getStorage();
     }
 
     private Replica getReplica(ShardId shard) {
@@ -130,15 +104,15 @@ final class PeerRequestHandler {
     }
 
     /** Runs {@code read}. Its failure starts a scrub, which fails the replica if the cause is in its files. */
-    private <T> CompletableFuture<T> readReplica(Replica replica, Executor executor, TaskScope.Task<T> read) {
+    private <T> CompletableFuture<T> readFiles(ShardId shard, TaskScope.Task<T> read) {
         CompletableFuture<T> response = new CompletableFuture<>();
-        executor.execute(() -> {
+        services.getExecutors(shard).disk().execute(() -> {
             try {
                 response.complete(read.run());
             } catch (IOException | RuntimeException | InternalError e) {
-                manager.scrubReplica(replica.getShard());
+                loop.execute(() -> verifyFiles(shard));
                 response.completeExceptionally(
-                        ApiException.unavailable("cannot read shard " + replica.getShard() + ": " + e));
+                        ApiException.unavailable("cannot read shard " + shard + ": " + e));
             }
         });
         return response;

@@ -1,5 +1,9 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.apply.StreamPosition;
+import dev.tidemark.index.store.ShardState;
+import dev.tidemark.core.record.HashRange;
+import java.util.LinkedHashMap;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
@@ -65,13 +69,19 @@ final class RegionSnapshot {
         return view.latestTick().seqNo();
     }
 
+    boolean conflictsWith(ShardId shard, ShardState state) {
+        return conflictsWith(shard, StreamPosition.ofState(state));
+    }
+
     /**
-     * Returns whether state of {@code shard} with {@code history}, applied through {@code seqNo}, contradicts the
+     * Returns whether state of {@code shard} at {@code position} contradicts the
      * region's. State from before its generation began belongs to a generation of the same number in another history.
      */
-    boolean conflictsWith(ShardId shard, History history, long seqNo) {
-        return history.conflictsWith(seqNo, view.latestCatalog().history(), getLatestSeqNo())
-                || seqNo
+    boolean conflictsWith(ShardId shard, StreamPosition position) {
+        History history = view.latestCatalog().history();
+        return position.history().conflictsWith(position.seqNo(), history, getLatestSeqNo())
+                || (position.backfill() != null && position.backfill().conflictsWith(history, getLatestSeqNo()))
+                || position.seqNo()
                         < findCurrentGeneration(shard)
                                 .map(Generation::beginSeqNo)
                                 .orElse(0L);
@@ -101,6 +111,30 @@ final class RegionSnapshot {
     /** Returns the generation of {@code shard}, if the region serves it at the point, or holds it now. */
     Optional<Generation> findGeneration(ShardId shard) {
         return findCurrentGeneration(shard).or(() -> findPointGeneration(shard));
+    }
+
+    /** Returns the generation of {@code shard}, if the region builds it from the serving one. */
+    Optional<Generation> findPartitionedGeneration(ShardId shard) {
+        return findCurrentGeneration(shard)
+                .filter(generation -> generation.source() == Generation.Source.LOCAL
+                        && shard.shardNumber() < generation.layout().shardCount()
+                        && !isServed(shard)
+                        && view.latestCatalog().clusterVersion().hasPartitions());
+    }
+
+    /** Returns the shards of the active generation from which {@code shard} is built, with their hash ranges. */
+    Map<ShardId, HashRange> mapSourceRanges(ShardId shard) {
+        Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
+        findPartitionedGeneration(shard).ifPresent(target -> {
+            Generation active = findLatestIndex(shard).orElseThrow().getActiveGeneration(node.region());
+            HashRange range = HashRange.ofShard(shard.shardNumber(), target.layout().shardCount());
+            int shardCount = active.layout().shardCount();
+            int lastNumber = HashRange.findShard(range.end() - 1, shardCount);
+            for (int number = HashRange.findShard(range.start(), shardCount); number <= lastNumber; number++) {
+                ranges.put(new ShardId(shard.indexId(), active.number(), number), HashRange.ofShard(number, shardCount));
+            }
+        });
+        return ranges;
     }
 
     /** Returns the nodes on which the latest catalog places {@code shard}.  */
@@ -210,7 +244,7 @@ final class RegionSnapshot {
     }
 
     /**
-     * Returns whether {@code shard} does not serve, and another shard of its generation is in its first backfill. Until
+     * Returns whether {@code shard} does not serve, and another shard of its generation is in its first backfill from home. Until
      * that ends, copying a peer's new files costs far less CPU than indexing and merging the same writes.
      */
     boolean isBuildingOtherShards(ShardId shard) {
@@ -229,7 +263,7 @@ final class RegionSnapshot {
                 }
             }
         }
-        return !isServed(shard) && !builtShards.containsAll(buildingShards);
+        return !isServed(shard) && findPartitionedGeneration(shard).isEmpty() && !builtShards.containsAll(buildingShards);
     }
 
     boolean isPointHeldByPeer(ShardId shard) {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
@@ -42,6 +43,8 @@ final class Replica {
         RegionSnapshot getRegion();
 
         PointHistory getPointHistory();
+
+        PartitionHost getPartitionHost();
 
         void publishStatus(ReplicaStatus status);
 
@@ -95,6 +98,7 @@ final class Replica {
         commitManager = new CommitManager(services, scope, storage, diskExecutor);
         factory = new ApplierFactory(
                 services,
+                host.getPartitionHost(),
                 scope,
                 shard,
                 generation,
@@ -160,6 +164,11 @@ final class Replica {
         return recovery.findBackfill().isPresent();
     }
 
+    /** Returns whether deleting the replica would lose indexing work. */
+    boolean isBuilding() {
+        return isBackfilling() || recovery.isCollecting();
+    }
+
     boolean holdsTick(long seqNo) {
         return heldTicks.containsTick(seqNo) && seqNo < getUnreportedSeqNo();
     }
@@ -170,6 +179,11 @@ final class Replica {
 
     Optional<HeldTick> acquireTick(long seqNo) {
         return heldTicks.acquireTick(seqNo);
+    }
+
+    /** Returns the newest snapshot, without adding a reference. */
+    Optional<HeldTick> findNewestTick() {
+        return heldTicks.findNewest(Long.MAX_VALUE);
     }
 
     Optional<HeldTick> acquireNewestTick(long minimumSeqNo) {
@@ -183,7 +197,7 @@ final class Replica {
     void reconcileState(RestoreBudget budget) {
         RegionSnapshot region = host.getRegion();
         if (recovery.findPosition()
-                .filter(position -> region.conflictsWith(shard, position.history(), position.seqNo()))
+                .filter(position -> region.conflictsWith(shard, position))
                 .isPresent()) {
             scope.reportFailure(new IllegalStateException("its history conflicts with the region's"));
             return;
@@ -225,7 +239,7 @@ final class Replica {
     private void openCommits(List<Commit> commits) {
         RegionSnapshot region = host.getRegion();
         if (commits.stream()
-                .anyMatch(commit -> region.conflictsWith(shard, commit.state().history(), commit.getSeqNo()))) {
+                .anyMatch(commit -> region.conflictsWith(shard, commit.state()))) {
             LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
             commits.forEach(commitManager::addCommit);
             commitManager.retireCommits(_ -> true);

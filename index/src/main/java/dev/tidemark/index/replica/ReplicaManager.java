@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
@@ -69,6 +70,7 @@ public final class ReplicaManager {
             .thenComparingInt(ShardId::shardNumber));
     private final Map<ShardId, Replica> openReplicas = new ConcurrentHashMap<>();
     private final DiskPressurePolicy diskPolicy;
+    private final PartitionHost partitionHost;
 
     private volatile @Nullable RegionSnapshot region;
 
@@ -94,7 +96,12 @@ public final class ReplicaManager {
                 scope.releaseResource(services.getExecutors(shard).live(), held));
         backfillWindowSize = services.context().settings().get(IndexSettings.BACKFILL_WINDOW_CHUNKS);
         storedShards.forEach(shard -> slots.put(shard, new ReplicaSlot(loop.getNanoTime())));
-        new PeerRequestHandler(services, this).registerHandlers();
+        partitionHost = new PartitionHost(
+                services.context(),
+                services.storage(),
+                services.metrics(),
+                new NodeRebuildView(this, pointHistory));
+        new PeerRequestHandler(services, this, partitionHost).registerHandlers();
         CompletableFuture<Void> constructed = new CompletableFuture<>();
         link = linkFactory.apply(view -> {
             if (constructed.isDone()) {
@@ -180,8 +187,8 @@ public final class ReplicaManager {
                         () -> {
                             scope.close(() -> {});
                             slots.forEach(this::closeReplica);
-                            return CompletableFuture.allOf(slots.values().stream()
-                                    .map(ReplicaSlot::awaitRelease)
+                            return CompletableFuture.allOf(Stream.concat(slots.values().stream()
+                                    .map(ReplicaSlot::awaitRelease), Stream.of(partitionHost.closeHost()))
                                     .toArray(CompletableFuture<?>[]::new));
                         },
                         loop)
@@ -232,10 +239,11 @@ public final class ReplicaManager {
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new ReplicaSlot(now)));
         Set<ShardId> backgroundShards =
-                slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
+                Stream.concat(slots.keySet().stream(), partitionHost.listShards().stream()).filter(current::isBackground).collect(Collectors.toSet());
         services.getResources().getScheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget =
                 new RestoreBudget(openReplicas.values(), backfillWindowSize, diskPolicy.measurePressure());
+        partitionHost.updatePartitions(budget.getDiskPressure());
         diskPolicy.endEvictions(current, link::removeReplica);
         List<Map.Entry<ShardId, ReplicaSlot>> entries = new ArrayList<>(slots.entrySet());
         // The serving generations take from the budget first.
@@ -388,6 +396,7 @@ public final class ReplicaManager {
         if (!slot.isClosed()) {
             return;
         }
+        CompletableFuture<Void> partitionsDeleted = partitionHost.discardPartitions(shard);
         LOG.info("Deleting the files of shard {}", shard);
         slot.markDeleting();
         TaskScope deletionScope = new TaskScope(loop, cause -> {
@@ -400,14 +409,16 @@ public final class ReplicaManager {
             }
             slot.markClosed();
         });
-        deletionScope.submitAction(
-                services.getExecutors(shard).disk(), () -> services.storage().deleteShard(shard), () -> {
+        partitionsDeleted.thenRun(() -> deletionScope.submitAction(
+                services.getExecutors(shard).disk(),
+                () -> services.storage().deleteShard(shard),
+                () -> {
                     slots.remove(shard);
                     if (slot.getTarget() instanceof Discarded(CompletableFuture<Void> deleted)) {
                         deleted.complete(null);
                     }
                     slot.markClosed();
-                });
+                }));
     }
 
     private final class ReplicaHost implements Replica.Host {
@@ -419,6 +430,11 @@ public final class ReplicaManager {
         @Override
         public PointHistory getPointHistory() {
             return pointHistory;
+        }
+
+        @Override
+        public PartitionHost getPartitionHost() {
+            return partitionHost;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.partition.PartitionCollector;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
@@ -27,13 +28,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica's writer current: by the stream while it can, and otherwise by a backfill or a peer copy. Confined to
+ * Keeps one replica's writer current: by the stream while it can, and otherwise by partitions, a backfill or a peer copy. Confined to
  * the event loop.
  *
  * <pre>
  * Opening   -> Streaming   from a commit, from the beginning of generation 1, or with a new backfill
  * Streaming -> Waiting     at a gap, or when a backfill yields to a peer (through Opening, while the applier stops)
  * Waiting   -> Opening     this replica runs the backfill, or continues from the commit that it has prefetched
+ * Waiting   -> Collecting  it is empty, and the region builds its generation from partitions
+ * Collecting -> Opening    from the assembled commit; or back to Waiting, to copy a peer or to backfill a range without a source
  * Waiting   -> Copying   a peer is exact, or runs the backfill
  * Copying   -> Opening, or back to Waiting after a failure and after each prefetched commit
  * </pre>
@@ -46,7 +49,10 @@ final class ShardRecovery implements ShardApplier.Owner {
     /** Covers the restart of a peer, which opens a generation that does not serve up to 60 s after the others. */
     private static final Duration MAX_PREFETCH_PEER_TIMEOUT = Duration.ofSeconds(90);
 
-    /** After so many gaps a local backfill continues from home, which keeps its progress, so that it ends. */
+    /** A shard with a range that no node can build for this long is backfilled from home. */
+    private static final Duration PARTITION_SOURCE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** After so many gaps in the replay of partitions, it continues from home, which keeps its progress, so that it ends. */
     private static final int MAX_LOCAL_RESTART_COUNT = 3;
 
     private sealed interface Phase {}
@@ -58,6 +64,8 @@ final class ShardRecovery implements ShardApplier.Owner {
     private record Waiting(long sinceNanos) implements Phase {}
 
     private record Copying(CommitCopy copy) implements Phase {}
+
+    private record Collecting(PartitionCollector collector) implements Phase {}
 
     private final ApplierFactory factory;
     private final RoleContext context;
@@ -95,6 +103,8 @@ final class ShardRecovery implements ShardApplier.Owner {
     private @Nullable String lastPeerNode;
 
     private boolean restoreDisabled;
+    private boolean prefersCopy;
+    private boolean partitionsUnavailable;
     private int localRestartCount;
     private long nextCopyNanos;
     private long copyStartNanos;
@@ -167,7 +177,9 @@ final class ShardRecovery implements ShardApplier.Owner {
             // A backfill keeps its subscription, because only home has the tombstones of a gap.
             applier.setPaused(paused && applier.getBackfill() != null);
         }
-        if (paused) {
+        if (phase instanceof Collecting(PartitionCollector collector)) {
+            reviseCollection(region, collector, paused);
+        } else if (paused) {
             findBackfill().ifPresent(backfill -> backfill.setWindowSize(0));
         } else if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos, budget);
@@ -200,6 +212,10 @@ final class ShardRecovery implements ShardApplier.Owner {
         return phase instanceof Copying(CommitCopy copy) && !copy.isPrefetching();
     }
 
+    boolean isCollecting() {
+        return phase instanceof Collecting;
+    }
+
     boolean isRestoring() {
         return restoring;
     }
@@ -223,7 +239,9 @@ final class ShardRecovery implements ShardApplier.Owner {
     }
 
     long getDocumentsDone() {
-        return findBackfillProgress().map(BackfillProgress::documentsDone).orElse(0L);
+        return phase instanceof Collecting(PartitionCollector collector)
+                ? collector.getDocumentsDone()
+                : findBackfillProgress().map(BackfillProgress::documentsDone).orElse(0L);
     }
 
     /** Returns the phase to report while the replica does not follow the stream. */
@@ -253,6 +271,7 @@ final class ShardRecovery implements ShardApplier.Owner {
             case Opening _ -> "opens its writer";
             case Waiting _ -> "waits for a peer or for disk space";
             case Copying(CommitCopy copy) -> copy.describeProgress();
+            case Collecting(PartitionCollector collector) -> collector.describeProgress();
             case Streaming(ShardApplier applier) ->
                 (applier.getBackfill() == null
                                 ? "follows the stream"
@@ -268,6 +287,9 @@ final class ShardRecovery implements ShardApplier.Owner {
 
     @Nullable
     String getUnindexedDocumentError() {
+        if (phase instanceof Collecting(PartitionCollector collector)) {
+            return collector.getRebuildError();
+        }
         return writer == null ? null : writer.getUnindexedDocumentError();
     }
 
@@ -277,6 +299,8 @@ final class ShardRecovery implements ShardApplier.Owner {
         return switch (phase) {
             case Waiting _ -> headSeqNo;
             case Copying(CommitCopy copy) -> copy.findReplaySeqNo().orElse(headSeqNo);
+            case Collecting(PartitionCollector collector) ->
+                collector.findOldestSeqNo(getPointSeqNo());
             case Streaming(ShardApplier applier) when applier.isPaused() -> headSeqNo;
             case Opening _, Streaming _ ->
                 findPosition()
@@ -293,6 +317,8 @@ final class ShardRecovery implements ShardApplier.Owner {
     void stop() {
         if (phase instanceof Streaming(ShardApplier applier)) {
             applier.stop(_ -> {});
+        } else if (phase instanceof Collecting(PartitionCollector collector)) {
+            collector.close();
         }
     }
 
@@ -328,10 +354,14 @@ final class ShardRecovery implements ShardApplier.Owner {
 
     private void suspendApplier(ShardApplier applier, long gapEndSeqNo) {
         restoring = true;
+        prefersCopy = true;
         // A subscription that began before a record in the writer could end exact at a tick before that record.
         resumeSeqNo = Math.max(resumeSeqNo, Math.max(gapEndSeqNo, applier.getDispatchedSeqNo()));
         minimumSourceSeqNo = Math.max(minimumSourceSeqNo, gapEndSeqNo);
         idlePosition = applier.getPosition();
+        if (idlePosition.backfill() != null) {
+            resumeSeqNo = Math.max(resumeSeqNo, idlePosition.backfill().highestMark());
+        }
         phase = new Opening();
         applier.stop(_ -> enterWaiting());
     }
@@ -347,6 +377,9 @@ final class ShardRecovery implements ShardApplier.Owner {
         long now = context.loop().getNanoTime();
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
         List<String> sources = listCopySources(planner);
+        if ((sources.isEmpty() || !prefersCopy) && tryCollectPartitions(region)) {
+            return;
+        }
         if (!sources.isEmpty()) {
             boolean prefetching = region.isBuildingOtherShards(shard);
             if (now - nextCopyNanos >= 0 && (prefetching || budget.tryBeginCopy(shard))) {
@@ -367,9 +400,7 @@ final class ShardRecovery implements ShardApplier.Owner {
                         && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos());
         boolean runsBackfill =
                 region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getBackfillPriority());
-        if (!awaitsPeer && runsBackfill && hasInterruptedLocalBackfill(region)) {
-            rewindLocalBackfill();
-        } else if (!awaitsPeer && prefetched != null && (runsBackfill || isReplayable(prefetched))) {
+        if (!awaitsPeer && prefetched != null && (runsBackfill || isReplayable(prefetched))) {
             LOG.info(
                     "Shard {} continues from the commit at seqNo {} that it has prefetched",
                     shard,
@@ -382,24 +413,58 @@ final class ShardRecovery implements ShardApplier.Owner {
         }
     }
 
-    /** Returns whether the writer has a first backfill that continuing at the head of the stream would move to the WAN. */
-    private boolean hasInterruptedLocalBackfill(RegionSnapshot region) {
+    /** Returns false if the replica has files, or its generation is not built from partitions. */
+    private boolean tryCollectPartitions(RegionSnapshot region) {
+        if (partitionsUnavailable || region.findPartitionedGeneration(shard).isEmpty()) {
+            return false;
+        }
         BackfillProgress progress = idlePosition == null ? null : idlePosition.backfill();
-        return writer != null
-                && progress != null
-                && !progress.needsTombstones()
-                && factory.generation().source() == Generation.Source.LOCAL
-                && !region.isServed(shard)
-                && commitManager.findExactCommit(Long.MAX_VALUE).isEmpty()
-                && localRestartCount < MAX_LOCAL_RESTART_COUNT;
+        // Only home has the tombstones of a gap, so newer partitions replace those from before it.
+        if (progress != null && progress.hasPartitions() && localRestartCount++ < MAX_LOCAL_RESTART_COUNT) {
+            releaseWriter();
+            idlePosition = null;
+            commitManager.retireCommits(commit -> !commit.state().isExact());
+        }
+        if (writer != null || commitManager.findNewestCommit().isPresent()) {
+            return false;
+        }
+        PartitionCollector.Target target = new PartitionCollector.Target(
+                shard,
+                factory.getRange(),
+                Math.max(minimumSourceSeqNo, factory.generation().beginSeqNo()),
+                storage,
+                scope,
+                factory.getExecutors().disk());
+        PartitionCollector.openCollector(factory.partitionHost(), target, this::openAssembledCommit)
+                .ifPresent(collector -> phase = new Collecting(collector));
+        return true;
     }
 
-    /** Only home has the tombstones of skipped records. The next plan replays from a commit past the gap, or starts empty. */
-    private void rewindLocalBackfill() {
-        releaseWriter();
-        idlePosition = null;
-        localRestartCount += minimumSourceSeqNo > 0 ? 1 : 0;
-        commitManager.retireCommits(commit -> commit.getSeqNo() < minimumSourceSeqNo);
+    private void reviseCollection(RegionSnapshot region, PartitionCollector collector, boolean paused) {
+        collector.updateCollection(paused || region.awaitsActiveGeneration(shard));
+        if (collector.isAssembling()) {
+            return;
+        }
+        prefersCopy = collector.prefersCopy()
+                && !listCopySources(new RecoveryPlanner(region, shard)).isEmpty();
+        partitionsUnavailable = collector.hasLackedSourceFor(PARTITION_SOURCE_TIMEOUT);
+        if (partitionsUnavailable) {
+            LOG.warn("Shard {} is backfilled from home, because no node of the region can build all of it", shard);
+        }
+        if (prefersCopy
+                || partitionsUnavailable
+                || !region.isRestoredHere(shard)
+                || region.findPartitionedGeneration(shard).isEmpty()) {
+            collector.close();
+            enterWaiting();
+        }
+    }
+
+    private void openAssembledCommit(Commit commit) {
+        ((Collecting) phase).collector().close();
+        LOG.info("Shard {} has assembled its partitions, and replays from seqNo {}", shard, commit.getSeqNo());
+        commitManager.addRestoredCommit(commit);
+        openCommit(commit);
     }
 
     private void releaseWriter() {

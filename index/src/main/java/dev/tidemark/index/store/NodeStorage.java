@@ -18,6 +18,20 @@ public interface NodeStorage {
      */
     ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure);
 
+    /** Returns the shards of which this node stores partitions. Blocks. */
+    List<ShardId> listPartitionedShards() throws IOException;
+
+    /** Returns the storage whose commits are the partitions of {@code shard}, without blocking. It has no writers, and needs no close. */
+    ShardStorage openPartitions(ShardId shard, Layout layout);
+
+    /** Deletes all partitions of {@code shard}. Blocks. */
+    void deletePartitions(ShardId shard) throws IOException;
+
+    /** Returns the count of partitions that the node's cores and heap can build at once. */
+    default int getMaxBuildCount() {
+        return 1;
+    }
+
     /** Returns the location of the files of {@code shard}, for error messages. */
     String describeShard(ShardId shard);
 

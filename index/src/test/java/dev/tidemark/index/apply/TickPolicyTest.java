@@ -85,7 +85,7 @@ class TickPolicyTest {
         List<Batch> batches = List.of(
                 Batch.encodeRecords(List.of(createDelete(1, "applied"), createDelete(2, "hot"))),
                 Batch.encodeRecords(List.of(createDelete(3, "cold"), createDelete(4, "hot"))));
-        ApplyStep.applyBatches(batches, 1, applied::add);
+        ApplyStep.applyBatches(batches, record -> record.seqNo() > 1, applied::add);
         assertThat(applied).containsExactlyInAnyOrder(createDelete(3, "cold"), createDelete(4, "hot"));
     }
 

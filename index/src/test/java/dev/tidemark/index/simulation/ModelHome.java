@@ -1,5 +1,6 @@
 package dev.tidemark.index.simulation;
 
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.Json;
@@ -45,6 +46,7 @@ final class ModelHome {
     private final Map<String, NavigableMap<Long, DocumentRecord>> versionsById = new HashMap<>();
     private final Topology topology;
     private final History history;
+    ClusterVersion clusterVersion = ClusterVersion.LATEST;
     private long seqNo = INDEX_ID - 1;
     private int highestGeneration = 1;
     private ChangePositions changes = ChangePositions.NONE;
@@ -184,7 +186,7 @@ final class ModelHome {
                 highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0, Map.of());
         IndexMetadata index =
                 new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild).withChanges(changes);
-        Catalog catalog = Catalog.create(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);
+        Catalog catalog = Catalog.create(++seqNo, history, topology, List.of(index), Settings.DEFAULTS).withClusterVersion(clusterVersion);
         catalogs.put(seqNo, catalog);
         appendBatch(List.of(new CatalogRecord(catalog), createTick()));
     }

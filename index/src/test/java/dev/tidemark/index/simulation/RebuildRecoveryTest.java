@@ -517,11 +517,6 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     private ReplicaStatus getTargetStatus(String node) {
-        ShardId target = new ShardId(ModelHome.INDEX_ID, 2, 0);
-        return region.relay
-                .statusesByNode
-                .get(node)
-                .getOrDefault(
-                        target, new ReplicaStatus(target, ReplicaStatus.Phase.FAILED, List.of(), 0, 0, 0, 0, 0, null));
+        return region.getTargetStatus(node);
     }
 }

@@ -60,6 +60,7 @@ final class SimulatedRegion implements AutoCloseable {
     private static final Settings SETTINGS = new Settings(Map.of(
             "index.commit_interval", "1s",
             "index.scrub_interval", "3s",
+            "rebuild.partition_documents", "40",
             "backfill.chunk_bytes", "300b",
             "backfill.window_chunks", "6"));
 
@@ -73,6 +74,9 @@ final class SimulatedRegion implements AutoCloseable {
 
     /** The nodes that receive no further view. */
     final Set<String> isolatedNodes = new HashSet<>();
+
+    /** The nodes whose builds and backfills make no progress. */
+    final Set<String> stalledNodes = new HashSet<>();
 
     final ModelHome home;
     final ModelRelay relay;
@@ -133,7 +137,7 @@ final class SimulatedRegion implements AutoCloseable {
         };
         SimulatedResources resources = network.getResources(node);
         resources.setDispatcher(WorkClass.APPLY, liveExecutor);
-        resources.setDispatcher(WorkClass.BACKFILL, createExecutor(loop, 300));
+        resources.setDispatcher(WorkClass.BACKFILL, createBuildExecutor(node, loop));
         resources.setDispatcher(WorkClass.REBUILD, createExecutor(loop, 300));
         resources.setDispatcher(WorkClass.STORAGE, createExecutor(loop, 60));
         NodeServices services = new NodeServices(
@@ -184,6 +188,15 @@ final class SimulatedRegion implements AutoCloseable {
                     && countStoredShards() == 2 * shards.size();
         });
         writing = true;
+    }
+
+    /** Returns the status of shard 0 of generation 2, or an empty one if {@code node} reports none. */
+    ReplicaStatus getTargetStatus(String node) {
+        ShardId target = new ShardId(ModelHome.INDEX_ID, 2, 0);
+        return relay.statusesByNode
+                .get(node)
+                .getOrDefault(
+                        target, new ReplicaStatus(target, ReplicaStatus.Phase.FAILED, List.of(), 0, 0, 0, 0, 0, null));
     }
 
     List<ReplicaStatus> listStatuses() {
@@ -240,6 +253,16 @@ final class SimulatedRegion implements AutoCloseable {
     /** Tasks start after a random delay, so that they run in any order. */
     private Executor createExecutor(EventLoop loop, int maxDelayMillis) {
         return task -> loop.schedule(Duration.ofMillis(random.nextInt(maxDelayMillis)), task);
+    }
+
+    private Executor createBuildExecutor(String node, EventLoop loop) {
+        return task -> createExecutor(loop, 300).execute(() -> {
+            if (stalledNodes.contains(node)) {
+                createBuildExecutor(node, loop).execute(task);
+            } else {
+                task.run();
+            }
+        });
     }
 
     /** The source lags or leads, sometimes ignores the minimum mark, and its answer is sometimes held back. */

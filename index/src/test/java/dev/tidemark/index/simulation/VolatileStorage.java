@@ -91,6 +91,27 @@ final class VolatileStorage implements NodeStorage {
     }
 
     @Override
+    public List<ShardId> listPartitionedShards() throws IOException {
+        return storage.listPartitionedShards();
+    }
+
+    @Override
+    public ShardStorage openPartitions(ShardId shard, Layout layout) {
+        return storage.openPartitions(shard, layout);
+    }
+
+    @Override
+    public void deletePartitions(ShardId shard) throws IOException {
+        storage.deletePartitions(shard);
+    }
+
+    List<Path> listPartitionFiles() throws IOException {
+        return listCommitFiles().stream()
+                .filter(file -> path.relativize(file).toString().startsWith("partitions-"))
+                .toList();
+    }
+
+    @Override
     public DiskPressure measureDiskPressure(DiskPressure previous) {
         hadPressure |= pressure != DiskPressure.NONE;
         return pressure;

@@ -24,6 +24,7 @@ final class MemoryNodeStorage implements NodeStorage {
     private final String node;
     private final Checkers checkers;
     private final Map<ShardId, NavigableMap<Long, StoredCommit>> commitsByShard = new LinkedHashMap<>();
+    private final Map<ShardId, NavigableMap<Long, StoredCommit>> partitionsByShard = new LinkedHashMap<>();
     private long appliedRecordCount;
     private boolean full;
     private boolean errorInjected;
@@ -36,6 +37,7 @@ final class MemoryNodeStorage implements NodeStorage {
     MemoryNodeStorage copyCommits() {
         MemoryNodeStorage copy = new MemoryNodeStorage(node, checkers);
         commitsByShard.forEach((shard, commits) -> copy.commitsByShard.put(shard, new TreeMap<>(commits)));
+        partitionsByShard.forEach((shard, commits) -> copy.partitionsByShard.put(shard, new TreeMap<>(commits)));
         return copy;
     }
 
@@ -54,6 +56,7 @@ final class MemoryNodeStorage implements NodeStorage {
     void corruptCommit(RandomGenerator random) {
         List<Map.Entry<Long, StoredCommit>> entries = new ArrayList<>();
         commitsByShard.values().forEach(commits -> entries.addAll(commits.entrySet()));
+        partitionsByShard.values().forEach(commits -> entries.addAll(commits.entrySet()));
         if (!entries.isEmpty()) {
             Map.Entry<Long, StoredCommit> entry = Scenario.selectElement(random, entries);
             entry.setValue(
@@ -90,6 +93,25 @@ final class MemoryNodeStorage implements NodeStorage {
                 new ReplicaId(node, shard),
                 commitsByShard.computeIfAbsent(shard, _ -> new TreeMap<>()),
                 checkers);
+    }
+
+    @Override
+    public List<ShardId> listPartitionedShards() {
+        return List.copyOf(partitionsByShard.keySet());
+    }
+
+    @Override
+    public ShardStorage openPartitions(ShardId shard, Layout layout) {
+        return new MemoryShardStorage(
+                this,
+                new ReplicaId(node, shard),
+                partitionsByShard.computeIfAbsent(shard, _ -> new TreeMap<>()),
+                checkers);
+    }
+
+    @Override
+    public void deletePartitions(ShardId shard) {
+        partitionsByShard.remove(shard);
     }
 
     @Override

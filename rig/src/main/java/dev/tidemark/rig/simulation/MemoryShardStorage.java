@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.index.store.PartitionTask;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
@@ -73,8 +74,7 @@ final class MemoryShardStorage implements ShardStorage {
             commits.put(replaceable.id(), new StoredCommit(state, previous.documents(), previous.corrupt()));
             return new Commit(replaceable.id(), state);
         }
-        commits.put(++lastId, new StoredCommit(state, source.listDocuments(), false));
-        return new Commit(lastId, state);
+        return addCommit(state, source.listDocuments());
     }
 
     @Override
@@ -142,7 +142,31 @@ final class MemoryShardStorage implements ShardStorage {
     }
 
     @Override
+    public Commit buildPartition(PartitionTask task) throws IOException {
+        List<DocumentRecord.Put> documents =
+                task.source().scanRange(task.range(), Integer.MAX_VALUE).documents();
+        task.progressListener().accept(1);
+        return addCommit(task.createState(documents.size(), null), documents);
+    }
+
+    @Override
+    public Commit assemblePartitions(ShardStorage partitions, List<Long> commitIds, ShardState state)
+            throws IOException {
+        List<DocumentRecord.Put> documents = new ArrayList<>();
+        for (long commitId : commitIds) {
+            documents.addAll(((MemoryShardStorage) partitions).readDocuments(commitId));
+        }
+        return addCommit(state, documents);
+    }
+
+    @Override
     public void close() {}
+
+    private Commit addCommit(ShardState state, List<DocumentRecord.Put> documents) throws IOException {
+        node.requireSpace();
+        commits.put(++lastId, new StoredCommit(state, documents, false));
+        return new Commit(lastId, state);
+    }
 
     private StoredCommit getCommit(long commitId) throws IOException {
         StoredCommit commit = commits.get(commitId);

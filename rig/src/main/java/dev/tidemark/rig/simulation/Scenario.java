@@ -44,6 +44,7 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
         settings.put("channel.retention_time", selectElement(random, List.of("500ms", "1s", "3s", "6h")));
         settings.put("index.commit_interval", selectElement(random, List.of("300ms", "1s", "5s")));
         settings.put("index.scrub_interval", "2s");
+        settings.put("rebuild.partition_documents", "8");
         settings.put("backfill.chunk_bytes", selectElement(random, List.of("100b", "300b", "512kb")));
         settings.put("backfill.window_chunks", selectElement(random, List.of("2", "8", "96")));
         settings.put("backfill.max_rate", selectElement(random, List.of("0", "0", "40kbit")));

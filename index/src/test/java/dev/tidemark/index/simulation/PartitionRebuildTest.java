@@ -1,0 +1,221 @@
+package dev.tidemark.index.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.ClusterVersion;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.store.DiskPressure;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A local rebuild from the partitions of the nodes a and b, which hold the old shard. The region checks every reported tick. */
+class PartitionRebuildTest extends RecoveryFixture {
+    private static final List<List<String>> ON_NODE_C = List.of(List.of("c"));
+
+    @Test
+    void splitsCombinesAndReshardsUnderWrites() {
+        for (int shardCount : List.of(3, 6, 4, 1)) {
+            region.home.beginRebuild(Generation.Source.LOCAL, region.createPlacement(shardCount), "keyword");
+            region.awaitConvergence();
+        }
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void buildsEachDocumentOnceOnAllSourceNodesAndFetchesEachByteOnce() throws IOException {
+        stopWrites();
+        double initialBytes = getCount("c", IndexMetrics::copiedBytes);
+        beginRebuild(ON_NODE_C);
+        awaitCompletion("c");
+
+        assertThat(countBuiltDocuments("a")).isPositive();
+        assertThat(countBuiltDocuments("b")).isPositive();
+        assertThat(countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(countDocuments());
+        long partitionBytes = 0;
+        for (Path file : getStorage("c").listPartitionFiles()) {
+            partitionBytes += file.endsWith("commit.state") ? 0 : Files.size(file);
+        }
+        assertThat(getCount("c", IndexMetrics::copiedBytes) - initialBytes).isEqualTo((double) partitionBytes);
+    }
+
+    @Test
+    void severalCopiesShareEachBuild() {
+        stopWrites();
+        beginRebuild(List.of(List.of("c", "a", "b"), List.of("b", "c")));
+        region.awaitCondition(
+                "all copies",
+                () -> region.listStatuses().stream()
+                                .filter(status -> status.shard().generation() == 2 && status.exactFromSeqNo() > 0)
+                                .count()
+                        == 5);
+
+        assertThat(countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(countDocuments());
+    }
+
+    @Test
+    void idleNodeRepeatsTheBuildOfAStalledOne() {
+        region.stalledNodes.add("a");
+        beginRebuild(ON_NODE_C);
+        awaitCompletion("c");
+
+        assertThat(countBuiltDocuments("a")).isZero();
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void otherNodeTakesTheRangesOfADeadBuilder() throws IOException {
+        region.stalledNodes.add("a");
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("a partition", () -> countBuiltDocuments("b") > 0);
+        region.crashNode("a");
+        awaitCompletion("c");
+
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void secondReplicaAssignsOnceTheFirstIsDead() throws IOException {
+        beginRebuild(List.of(List.of("c", "b")));
+        region.awaitCondition("a partition", () -> countBuiltDocuments("a") > 0);
+        region.crashNode("c");
+        awaitCompletion("b");
+
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "c"})
+    void finishedPartitionsSurviveAPowerLoss(String node) throws IOException {
+        stopWrites();
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("partitions", () -> countBuiltDocuments("a") > 50);
+        region.stalledNodes.addAll(List.of("a", "b"));
+        region.simulation.runFor(Duration.ofMillis(100));
+        long lostCount = countBuiltDocuments(node);
+        Path disk = region.crashNode(node);
+        region.startNode(node, disk);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.stalledNodes.clear();
+        awaitCompletion("c");
+
+        assertThat(lostCount + countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(countDocuments());
+    }
+
+    @Test
+    void partitionsFromBeforeAGapAreBuiltAgain() throws IOException {
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("partitions", () -> getStatus("c").documentsDone() > 100);
+        region.relay.connected = false;
+        Path disk = region.crashNode("c");
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.relay.reconnectPastRetention();
+        region.simulation.runFor(Duration.ofSeconds(15));
+        region.homeRequests.clear();
+        region.startNode("c", disk);
+        awaitCompletion("c");
+
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void corruptPartitionIsBuiltAgain() throws IOException {
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("a partition", () -> countBuiltDocuments("a") > 0);
+        for (Path file : getStorage("a").listPartitionFiles()) {
+            if (file.toString().endsWith(".dvd")) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+        long corruptCount = countBuiltDocuments("a");
+        stopWrites();
+        awaitCompletion("c");
+
+        assertThat(countBuiltDocuments("a") + countBuiltDocuments("b"))
+                .isGreaterThan(countDocuments() + corruptCount / 2);
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void rangeThatNoNodeCanBuildComesFromHome() {
+        getStorage("a").pressure = DiskPressure.LOW_SPACE;
+        getStorage("b").pressure = DiskPressure.LOW_SPACE;
+        beginRebuild(ON_NODE_C);
+        region.simulation.runFor(Duration.ofSeconds(25));
+        assertThat(region.homeRequests).isEmpty();
+
+        awaitCompletion("c");
+        assertThat(region.homeRequests).isNotEmpty();
+    }
+
+    @Test
+    void clusterWithAnEarlierReleaseBackfillsFromHome() throws IOException {
+        region.home.clusterVersion = ClusterVersion.V0_5;
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("progress", () -> getStatus("c").documentsDone() > 60);
+        assertThat(getStorage("a").listPartitionFiles()).isEmpty();
+        assertThat(region.homeRequests).isNotEmpty();
+
+        region.home.clusterVersion = ClusterVersion.LATEST;
+        region.home.changeDefinition();
+        awaitCompletion("c");
+    }
+
+    @Test
+    void abortDeletesThePartitionsOnEveryNode() {
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("partitions", () -> getStatus("c").documentsDone() > 100);
+        region.home.moveReplicas(PLACEMENT);
+
+        region.awaitConvergence();
+    }
+
+    private void beginRebuild(List<List<String>> placement) {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.LOCAL, placement, "keyword");
+    }
+
+    private void stopWrites() {
+        region.writing = false;
+        region.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    private void awaitCompletion(String node) {
+        region.awaitCondition("completion on " + node, () -> getStatus(node).exactFromSeqNo() > 0);
+    }
+
+    private long countDocuments() {
+        return region.home.listRecords(HashRange.ALL, region.home.getSeqNo()).stream()
+                .filter(DocumentRecord.Put.class::isInstance)
+                .count();
+    }
+
+    private long countBuiltDocuments(String node) {
+        return (long) getCount(node, IndexMetrics::backfilledDocuments);
+    }
+
+    private double getCount(String node, Function<IndexMetrics, Counter> counter) {
+        return counter.apply(region.processes.get(node).metrics()).count();
+    }
+
+    private VolatileStorage getStorage(String node) {
+        return region.processes.get(node).storage();
+    }
+
+    private ReplicaStatus getStatus(String node) {
+        return region.getTargetStatus(node);
+    }
+}
