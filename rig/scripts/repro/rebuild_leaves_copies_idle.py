@@ -25,7 +25,7 @@ def reproduce() -> list[str]:
         if not wait_until(lambda: get_rebuild_state(url, "listings") == "active", 120):
             raise RuntimeError("the rebuild has not ended within 120 s")
         nodes = list_nodes(cluster, "us-east", "index")
-        builders = [node for node in nodes if "has finished its backfill" in cluster.read_log(node)]
+        builders = [node for node in nodes if "has built" in cluster.read_log(node)]
         return [] if len(builders) > 1 else [f"of the nodes {nodes}, only {builders} indexed documents"]
 
 

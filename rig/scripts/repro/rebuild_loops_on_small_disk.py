@@ -46,7 +46,8 @@ def reproduce() -> list[str]:
             if not IS_CONTROL:
                 run_command("mount", "-o", "remount,size=100m", mount_point)
             cluster.run_local("pause", node)
-            send_checked("POST", f"{home_url}/listings/_rebuild", {"cutover": "auto" if IS_SWITCHED else "manual"})
+            body = {"cutover": "auto" if IS_SWITCHED else "manual", "ignore_disk_space": True}
+            send_checked("POST", f"{home_url}/listings/_rebuild", body)
             wait_for_rebuild_state(home_url, "listings", "active" if IS_SWITCHED else "ready", "us-east")
             if IS_COPY:
                 cluster.run_local("resume", node)

@@ -102,6 +102,16 @@ final class RebuildCommand implements Callable<Integer> {
     String keepPrevious;
 
     @Option(
+            names = "--regions",
+            split = ",",
+            paramLabel = "REGION",
+            description = "Builds only in these regions; the others wait for --resume.")
+    List<String> regions = new ArrayList<>();
+
+    @Option(names = "--ignore-disk-space", description = "Starts even if a node seems to lack the disk space.")
+    boolean ignoreDiskSpace;
+
+    @Option(
             names = "--dry-run",
             description = "Lists the mapping changes and every document that would not fit, and starts nothing.")
     boolean dryRun;
@@ -126,6 +136,24 @@ final class RebuildCommand implements Callable<Integer> {
     @Nullable
     String switchRegion;
 
+    @Option(
+            names = "--pause",
+            arity = "0..1",
+            fallbackValue = "",
+            paramLabel = "REGION",
+            description = "Pauses the rebuild in a region, or in all.")
+    @Nullable
+    String pauseRegion;
+
+    @Option(
+            names = "--resume",
+            arity = "0..1",
+            fallbackValue = "",
+            paramLabel = "REGION",
+            description = "Resumes the rebuild in a region, or in all.")
+    @Nullable
+    String resumeRegion;
+
     @Option(names = "--abort", description = "Aborts the current rebuild.")
     boolean abort;
 
@@ -145,13 +173,13 @@ final class RebuildCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ObjectNode body = createBody();
         long actionCount = Stream.of(
-                        !body.isEmpty() || dryRun, watch, switchRegion != null, abort, rollbackRegion != null)
+                        !body.isEmpty() || dryRun, watch, switchRegion != null, abort, rollbackRegion != null, pauseRegion != null, resumeRegion != null)
                 .filter(chosen -> chosen)
                 .count();
         if (actionCount > 1) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--watch, --switch, --abort, --rollback and the options of a new rebuild exclude each other");
+                    "--watch, --switch, --pause, --resume, --abort, --rollback and the options of a new rebuild exclude each other");
         }
         LiveDisplay display = new LiveDisplay(spec.commandLine().getOut());
         try (RestClient client = gateway.createClient()) {
@@ -172,6 +200,12 @@ final class RebuildCommand implements Callable<Integer> {
                 target.execute(RestRequest.create("DELETE", getPath())).requireJson();
                 display.printMessage("aborted the rebuild of " + indexName);
                 return ExitCode.OK;
+            }
+            if (pauseRegion != null) {
+                return changePause(target, display, "pause", pauseRegion);
+            }
+            if (resumeRegion != null) {
+                return changePause(target, display, "resume", resumeRegion);
             }
             if (rollbackRegion != null && !rollbackRegion.isEmpty()) {
                 rollBackRegion(target, display, rollbackRegion);
@@ -194,6 +228,14 @@ final class RebuildCommand implements Callable<Integer> {
                 awaitRebuild(target, display, body.path("cutover").asString("").equals("manual"));
             }
         }
+        return ExitCode.OK;
+    }
+
+    /** {@code action} is "pause" or "resume". Returns the exit code. */
+    private int changePause(RestTarget target, LiveDisplay display, String action, String region) throws IOException {
+        target.execute(RestRequest.create("POST", getPath() + "/_" + action + formatRegionQuery(region)))
+                .requireJson();
+        display.printMessage(action + "d the rebuild of " + indexName + (region.isEmpty() ? "" : " in " + region));
         return ExitCode.OK;
     }
 
@@ -287,6 +329,11 @@ final class RebuildCommand implements Callable<Integer> {
             confirmedFields.forEach(field ->
                     body.withArrayProperty(RebuildOptions.CONFIRMED_FIELDS_KEY).add(field));
         }
+        regions.forEach(
+                region -> body.withArrayProperty(RebuildOptions.REGIONS_KEY).add(region));
+        if (ignoreDiskSpace) {
+            body.put(RebuildOptions.IGNORE_DISK_SPACE_KEY, true);
+        }
         if (source != null) {
             body.put("source", source);
         }
@@ -342,6 +389,11 @@ final class RebuildCommand implements Callable<Integer> {
                 throw new IOException(LiveDisplay.escapeControls(
                         "the rebuild to generation " + status.path("generation") + " ended as " + state
                                 + (status.hasNonNull("error") ? ": " + status.get("error") : "")));
+            }
+            if (state.equals("paused")) {
+                display.finishWith(lines);
+                display.printMessage(summary + "; continue with --resume [REGION]");
+                return;
             }
             if (state.equals("active") || (manual && state.equals("ready"))) {
                 display.finishWith(lines);

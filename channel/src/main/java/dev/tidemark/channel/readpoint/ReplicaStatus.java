@@ -70,7 +70,7 @@ public record ReplicaStatus(
         BACKFILLING_GAP,
         /** It is closed until it is reopened. It may still hold ticks from before. */
         FAILED,
-        /** It does not serve, has been deleted, and is restored only once more disk space is free. */
+        /** It does not serve, and is built or restored only once more disk space is free. */
         OUT_OF_SPACE
     }
 
@@ -81,8 +81,10 @@ public record ReplicaStatus(
         FAILED
     }
 
-    public static ReplicaStatus createOutOfSpace(ShardId shard, String node) {
-        String error = "too little disk space on node [" + node + "] for shard " + shard.shardNumber();
+    /** {@code lackingBytes} is 0 if it is unknown. */
+    public static ReplicaStatus createOutOfSpace(ShardId shard, String node, long lackingBytes) {
+        String error = "too little disk space on node [" + node + "] for shard " + shard.shardNumber()
+ + (lackingBytes > 0 ? ", which lacks at least " + lackingBytes + " bytes" : "");
         return new ReplicaStatus(shard, Phase.OUT_OF_SPACE, List.of(), 0, 0, 0, 0, 0, error);
     }
 

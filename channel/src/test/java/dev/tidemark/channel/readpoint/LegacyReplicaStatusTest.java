@@ -66,7 +66,7 @@ class LegacyReplicaStatusTest {
             case BACKFILLING -> new ReplicaStatus(SHARD, phase, List.of(), 31, 20, 0, 0, 9, null);
             case BACKFILLING_GAP -> new ReplicaStatus(SHARD, phase, TICKS, 31, 20, 0, 0, 9, null);
             case FAILED -> new ReplicaStatus(SHARD, phase, TICKS, 0, 0, 0, 0, 0, "document [1]");
-            case OUT_OF_SPACE -> ReplicaStatus.createOutOfSpace(SHARD, "eu-1");
+            case OUT_OF_SPACE -> ReplicaStatus.createOutOfSpace(SHARD, "eu-1", 0);
         };
     }
 

@@ -212,7 +212,7 @@ final class SimulatedRegion {
                 indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
                 Runnable::run,
                 () -> true,
-                () -> new DiskUsage(0, 0, 0, failedDiskNodes.contains(name)),
+                () -> new DiskUsage(0, 0, 0).withFailed(failedDiskNodes.contains(name)),
                 view -> views.put(name, view));
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
             streamReceivedCatalogs().forEach(context.membership()::observeCatalog);

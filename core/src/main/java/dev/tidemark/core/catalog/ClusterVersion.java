@@ -42,6 +42,11 @@ public enum ClusterVersion {
         return number + 2;
     }
 
+    /** Returns whether a rebuild can be paused and estimated. Release 0.5.0 would drop the paused regions from a catalog. */
+    public boolean hasRebuildControls() {
+        return isAtLeast(V0_6);
+    }
+
     /** Returns whether local rebuilds use partitions, which release 0.5.0 can neither build nor replay. */
     public boolean hasPartitions() {
         return isAtLeast(V0_6);

@@ -1,5 +1,7 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.Map;
  * @param placement by region, then by shard number: the index nodes that hold a replica
  * @param publicNumber the number that clients see. A rollback to this generation raises it, whereas {@code number}
  *     identifies the shards and never changes.
+ * @param pausedRegions those that neither build this generation nor switch to it until an operator resumes them
  */
 public record Generation(
         int number,
@@ -18,16 +21,19 @@ public record Generation(
         Layout layout,
         Source source,
         Map<String, List<List<String>>> placement,
-        int publicNumber) {
+        int publicNumber,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> pausedRegions) {
     public Generation {
         // A catalog of format version 2 lacks the component.
         publicNumber = Math.max(publicNumber, number);
+        // A catalog of release 0.5.0 lacks the component.
+        pausedRegions = Objects.requireNonNullElse(pausedRegions, List.of());
     }
 
     /** Describes a new generation. */
     public Generation(
             int number, long beginSeqNo, Layout layout, Source source, Map<String, List<List<String>>> placement) {
-        this(number, beginSeqNo, layout, source, placement, number);
+        this(number, beginSeqNo, layout, source, placement, number, List.of());
     }
 
     /** Where the documents that precede {@code beginSeqNo} are read from. */
@@ -51,14 +57,18 @@ public record Generation(
     }
 
     public Generation withPlacements(Map<String, List<List<String>>> newPlacement) {
-        return new Generation(number, beginSeqNo, layout, source, newPlacement, publicNumber);
+        return new Generation(number, beginSeqNo, layout, source, newPlacement, publicNumber, pausedRegions);
     }
 
     public Generation withLayout(Layout newLayout) {
-        return new Generation(number, beginSeqNo, newLayout, source, placement, publicNumber);
+        return new Generation(number, beginSeqNo, newLayout, source, placement, publicNumber, pausedRegions);
     }
 
     public Generation withPublicNumber(int newPublicNumber) {
-        return new Generation(number, beginSeqNo, layout, source, placement, newPublicNumber);
+        return new Generation(number, beginSeqNo, layout, source, placement, newPublicNumber, pausedRegions);
+    }
+
+    public Generation withPausedRegions(List<String> regions) {
+        return new Generation(number, beginSeqNo, layout, source, placement, publicNumber, regions);
     }
 }

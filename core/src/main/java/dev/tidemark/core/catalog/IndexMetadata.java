@@ -194,6 +194,13 @@ public record IndexMetadata(
                 .orElseGet(this::getTargetGeneration);
     }
 
+    /** Returns whether an operator has paused the work of {@code region} on its next generation. */
+    public boolean isRebuildPaused(String region) {
+        Generation next = getNextGeneration(region);
+        return next.pausedRegions().contains(region)
+                && next.number() != getActiveGeneration(region).number();
+    }
+
     /** Returns the newest generation that answers in any region. */
     public Generation getNewestActiveGeneration() {
         return generations.reversed().stream()

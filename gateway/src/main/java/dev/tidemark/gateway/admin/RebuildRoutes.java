@@ -2,6 +2,9 @@ package dev.tidemark.gateway.admin;
 
 import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 
+import dev.tidemark.protocol.home.PauseRebuildRequest;
+import dev.tidemark.protocol.home.GetCatalogRequest;
+import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -29,7 +32,7 @@ import java.util.function.Function;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The endpoints that start, report, cut over and abort rebuilds. */
+/** The endpoints that start, report, pause, cut over and abort rebuilds. */
 public final class RebuildRoutes {
     private final HomeCalls home;
 
@@ -48,6 +51,16 @@ public final class RebuildRoutes {
                         Access.ADMIN,
                         Route.addParameters(TIMEOUT_PARAMETERS, "region"),
                         this::allowCutover),
+                Route.of(
+                        "POST /{index}/_rebuild/_pause",
+                        Access.ADMIN,
+                        Route.addParameters(TIMEOUT_PARAMETERS, "region"),
+                        request -> setPaused(request, true)),
+                Route.of(
+                        "POST /{index}/_rebuild/_resume",
+                        Access.ADMIN,
+                        Route.addParameters(TIMEOUT_PARAMETERS, "region"),
+                        request -> setPaused(request, false)),
                 Route.of(
                         "POST /{index}/_rebuild/_rollback",
                         Access.ADMIN,
@@ -131,6 +144,20 @@ public final class RebuildRoutes {
     private CompletableFuture<RestResponse> allowCutover(RestRequest request) {
         String region = request.getParameters().get("region");
         return home.callOnce(request, new AllowCutoverRequest(request.getIndexName(), region))
+                .thenApply(_ -> RestResponse.ofAcknowledgement());
+    }
+
+    /** A leader of release 0.5.0 could not decode the change, so the cluster version is checked first. */
+    private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
+        CatalogChangeSender.Arrival arrival =
+                home.changeSender().recordArrival(request.getArrival().readDelay());
+        PauseRebuildRequest change =
+                new PauseRebuildRequest(request.getIndexName(), request.getParameters().get("region"), paused);
+        return home.callIdempotent(request, new GetCatalogRequest())
+                .thenCompose(current -> {
+                    RebuildOptions.checkPauseSupported(current.catalog());
+                    return home.callOnce(request, change, arrival);
+                })
                 .thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 

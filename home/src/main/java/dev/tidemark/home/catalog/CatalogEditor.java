@@ -102,7 +102,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         List<Generation> generations = new ArrayList<>(index.generations());
         // The generation that it replaces must not count as load, or the cutover would be followed by moves.
         generations.add(new CatalogEditor(dropIndex(index.name()), seqNo, replicaCountsByRegion)
-                .createGeneration(number, layout, options.source()));
+                .createGeneration(number, layout, options.source())
+                .withPausedRegions(listOtherRegions(options.regions())));
         boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
         int previousNumber = heldRegions.isEmpty()
                 ? 0
@@ -160,7 +161,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Rebuild rebuild = index.rebuild();
         Generation next = findReleasedGeneration(index, region).orElse(null);
         // After an abort, a region that was cut off may still have to build the generation that the others serve.
-        if (rebuild == null || next == null) {
+        if (rebuild == null || next == null || index.isRebuildPaused(region)) {
             return catalog;
         }
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
@@ -411,7 +412,19 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return index.rebuild();
     }
 
-    private void checkRegion(String region) {
+    /** Returns the regions that a start request with {@code selectedRegions} pauses. */
+    private List<String> listOtherRegions(List<String> selectedRegions) {
+        if (selectedRegions.isEmpty()) {
+            return List.of();
+        }
+        RebuildOptions.checkPauseSupported(catalog);
+        selectedRegions.forEach(this::checkRegion);
+        return catalog.topology().listRegions().stream()
+                .filter(region -> !selectedRegions.contains(region))
+                .toList();
+    }
+
+    void checkRegion(String region) {
         List<String> regions = catalog.topology().listRegions();
         if (!regions.contains(region)) {
             throw ApiException.illegalArgument("unknown region [" + region + "]; expected one of " + regions);
@@ -435,7 +448,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return rebuild;
     }
 
-    private static ApiException createConflict(IndexMetadata index, String reason) {
+    static ApiException createConflict(IndexMetadata index, String reason) {
         return new ApiException(409, "rebuild_conflict_exception", "index [" + index.name() + "] " + reason);
     }
 
@@ -468,7 +481,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     }
 
     /** Replaces the state of {@code index}, and keeps only the generations that are in use. */
-    private Catalog putRebuild(
+    Catalog putRebuild(
             IndexMetadata index,
             List<Generation> generations,
             Map<String, Integer> activeGenerations,

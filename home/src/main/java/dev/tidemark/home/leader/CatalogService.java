@@ -51,6 +51,7 @@ final class CatalogService {
     private final Proposer proposer;
     private final Predicate<String> regionReachable;
     private final Map<String, Integer> replicaCountsByRegion;
+    private final RebuildEstimator rebuildEstimator;
     private int pendingChangeCount;
 
     CatalogService(LeaderTerm term, Proposer proposer, Predicate<String> regionReachable) {
@@ -58,6 +59,11 @@ final class CatalogService {
         this.proposer = proposer;
         this.regionReachable = regionReachable;
         replicaCountsByRegion = term.settings().get(HomeSettings.REPLICAS_BY_REGION);
+        rebuildEstimator = new RebuildEstimator(regionReachable);
+    }
+
+    RebuildEstimator getRebuildEstimator() {
+        return rebuildEstimator;
     }
 
     /** Proposes the result of {@link MemberVersions#selectVersion} if it is higher than the current version. */
@@ -116,6 +122,9 @@ final class CatalogService {
                 }
 
                 Catalog begun = editor.beginRebuild(name, layout, options, regionReachable);
+                if (!options.ignoresDiskSpace()) {
+                    rebuildEstimator.checkDiskSpace(begun.getIndex(name));
+                }
                 return checkSize(DefinitionEditor.addWrittenPaths(begun, name, unreportedPaths));
             };
         });

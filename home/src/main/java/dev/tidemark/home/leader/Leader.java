@@ -2,6 +2,8 @@ package dev.tidemark.home.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tidemark.protocol.home.PauseRebuildRequest;
+import dev.tidemark.home.catalog.RebuildPauseEditor;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
@@ -218,6 +220,8 @@ final class Leader {
             case RollBackRebuildRequest(String name, boolean confirmed) ->
                 completedFuture(editor -> new RollbackCheck(name, null, confirmed)
                         .checkRollback(editor.catalog(), editor.rollBackRebuild(name)));
+            case PauseRebuildRequest(String name, String region, boolean paused) ->
+                completedFuture(editor -> new RebuildPauseEditor(editor).setPaused(name, region, paused));
             case ReleaseGenerationRequest(String name) ->
                 completedFuture(editor -> editor.releaseRetainedGeneration(name));
             case AllowCutoverRequest request ->
@@ -312,6 +316,7 @@ final class Leader {
             return;
         }
         regions.addReport(status);
+        catalogService.getRebuildEstimator().addReport(report);
         if (report.pointRecovered()) {
             regions.recordPoint(status);
         }

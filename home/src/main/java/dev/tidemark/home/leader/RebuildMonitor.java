@@ -49,13 +49,22 @@ final class RebuildMonitor {
         long firstDocumentsDone;
         long firstProgressNanos;
 
-        final CutoverCondition condition = new CutoverCondition();
+        CutoverCondition condition = new CutoverCondition();
         boolean ready;
         boolean observed;
 
         /** Why the region cannot go on. It shows only in a rebuild that can no longer fail as a whole. */
         @Nullable
         String spaceError;
+
+        /** A pause counts neither toward the rate nor toward the timeouts of a cutover. */
+        void restartAfterPause(long nowNanos) {
+            firstDocumentsDone = documentsDone;
+            firstProgressNanos = nowNanos;
+            condition = new CutoverCondition();
+            ready = false;
+            spaceError = null;
+        }
     }
 
     /** By index id: since when every reachable region has served the target. A new leader starts again. */
@@ -88,6 +97,10 @@ final class RebuildMonitor {
             boolean building = index.listBuildingRegions().contains(status.region());
             if (building || !build.observed) {
                 updateProgress(build, replicas, building ? countActiveDocuments(status, index) : 0);
+            }
+            if (index.isRebuildPaused(status.region())) {
+                build.restartAfterPause(loop.getNanoTime());
+                continue;
             }
             if (!building || isSuspendedByHold(catalog, index)) {
                 continue;
@@ -209,6 +222,9 @@ final class RebuildMonitor {
     private RegionProgress describeProgress(IndexMetadata index, String region) {
         Generation target = index.getTargetGeneration();
         Build build = builds.getOrDefault(BuildId.ofTarget(index, region), new Build());
+        if (index.isRebuildPaused(region)) {
+            return new RegionProgress(State.PAUSED, build.documentsDone, build.documentsTotal, null);
+        }
         boolean switched = index.getActiveGeneration(region).number() == target.number();
         if (switched || (build.ready && buildsTarget(index, region))) {
             // The region is active only once its own read point has passed the cutover.

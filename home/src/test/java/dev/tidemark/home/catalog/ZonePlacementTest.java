@@ -99,7 +99,7 @@ class ZonePlacementTest extends PlacementFixture {
     void movesTheCopiesOffALostNodeThatRunsWithAFailedDisk() {
         createZones("abc");
         createIndex("items", 3, 1);
-        capacity = new RegionCapacity(Map.of("eu-1", new DiskUsage(0, 0, 0, true)), 0, 10);
+        capacity = new RegionCapacity(Map.of("eu-1", new DiskUsage(0, 0, 0).withFailed(true)), 0, 10);
         loseNodes("eu-1");
         downNodes.clear();
 

@@ -6,6 +6,8 @@ import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.protocol.home.PauseRebuildRequest;
+import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
@@ -51,6 +53,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
     private final SimulatedHome home = new SimulatedHome(1, Map.of());
+
+    private Map<String, DiskUsage> diskUsages = Map.of();
 
     @BeforeEach
     void createIndex() {
@@ -107,6 +111,44 @@ class RebuildTest {
         List.of("us", "us", "eu").forEach(this::reportReady);
         assertThat(getStatus().state()).isEqualTo(State.ACTIVE);
         assertThat(getIndex().generations()).containsExactly(target);
+    }
+
+    @Test
+    void pausedRegionDoesNotSwitchUntilItIsResumed() {
+        assertFailure(new PauseRebuildRequest(INDEX_NAME, null, true), 404);
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson("{'regions':['mars']}")), 400);
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson("{'regions':[]}")), 400);
+        beginRebuild("{'regions':['eu']}");
+        assertThat(getStatus().state()).isEqualTo(State.BUILDING);
+        home.call(new PauseRebuildRequest(INDEX_NAME, "eu", true));
+        List.of("us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 1));
+
+        home.call(new PauseRebuildRequest(INDEX_NAME, "eu", false));
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
+        assertThat(getStatus().state()).isEqualTo(State.PAUSED);
+        assertFailure(new PauseRebuildRequest(INDEX_NAME, "eu", true), 409);
+
+        home.call(new PauseRebuildRequest(INDEX_NAME, null, false));
+        List.of("us", "us").forEach(this::reportReady);
+        assertThat(getStatus().state()).isEqualTo(State.ACTIVE);
+    }
+
+    @Test
+    void refusesARebuildThatDoesNotFitAndNamesTheLackingBytes() {
+        DiskUsage usage = new DiskUsage(900, 900, 700)
+                .withShardSizes(List.of(new DiskUsage.ShardSize(getIndex().id(), 1, 900)));
+        diskUsages = Map.of("eu-1", usage, "eu-2", usage, "eu-3", usage);
+        reportReady("eu");
+
+        assertThatThrownBy(() -> beginRebuild("{'settings':{'number_of_replicas':2}}"))
+                .hasMessageContainingAll("node [eu-1] lacks 200 bytes", "node [eu-3] lacks 200 bytes");
+        for (String body : List.of(
+                "{'ignore_disk_space':true}", "{'regions':['us']}", "{'settings':{'number_of_shards':3}}")) {
+            beginRebuild(body);
+            home.call(new AbortRebuildRequest(INDEX_NAME));
+        }
     }
 
     @Test
@@ -250,10 +292,10 @@ class RebuildTest {
     @Test
     void failsOnceNoNodeOfAShardHasSpace() {
         beginRebuild("{}");
-        reportRegion("eu", (shard, copy) -> copy == 0 ? ReplicaStatus.createOutOfSpace(shard, "eu-1") : null);
+        reportRegion("eu", (shard, copy) -> copy == 0 ? ReplicaStatus.createOutOfSpace(shard, "eu-1", 0) : null);
         assertThat(getStatus().state()).isEqualTo(State.BUILDING);
 
-        reportRegion("eu", (shard, copy) -> ReplicaStatus.createOutOfSpace(shard, "eu-" + (copy + 1)));
+        reportRegion("eu", (shard, copy) -> ReplicaStatus.createOutOfSpace(shard, "eu-" + (copy + 1), 0));
 
         assertThat(getStatus().state()).isEqualTo(State.FAILED);
         assertThat(getStatus().error()).contains("disk space", "[eu-1]", "[eu-2]");
@@ -265,7 +307,7 @@ class RebuildTest {
         beginRebuild("{}");
         List.of("us", "us").forEach(this::reportReady);
 
-        reportRegion("eu", (shard, _) -> ReplicaStatus.createOutOfSpace(shard, "eu-1"));
+        reportRegion("eu", (shard, _) -> ReplicaStatus.createOutOfSpace(shard, "eu-1", 0));
         assertThat(getStatus().state()).isEqualTo(State.FAILED);
         assertThat(getStatus().regions().get("us").state()).isEqualTo(State.ACTIVE);
         assertThat(getStatus().error()).contains("[eu-1]", "Region [eu] continues");
@@ -765,7 +807,7 @@ class RebuildTest {
         Map<String, Integer> generations =
                 Map.of(INDEX_NAME, index.getActiveGeneration(region).publicNumber());
         home.call(new RegionReport(
-                new RegionStatus(region, region + "-1", tick, 100L, generations, link, replicas, List.of())));
+                new RegionStatus(region, region + "-1", tick, 100L, generations, link, replicas, List.of()), 0, List.of(), diskUsages, 0, null, false, false));
     }
 
     private ReplicaStatus createCurrentReplica(ShardId shard) {

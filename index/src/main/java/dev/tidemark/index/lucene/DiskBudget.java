@@ -96,11 +96,8 @@ final class DiskBudget {
     /** A disk on which the largest replica cannot flush counts as full, so that home moves the replicas. */
     DiskUsage createUsage(long replicaBytes, long largestReplicaBytes) {
         long free = freeBytes.getAsLong();
-        return new DiskUsage(
-                replicaBytes,
-                largestReplicaBytes,
-                free - computeReserveBytes(),
-                free < computeFlushBytes(largestReplicaBytes));
+        return new DiskUsage(replicaBytes, largestReplicaBytes, free - computeReserveBytes())
+                .withFailed(free < computeFlushBytes(largestReplicaBytes));
     }
 
     private long computeFlushBytes(long shardBytes) {

@@ -1,5 +1,8 @@
 package dev.tidemark.index.lucene;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Optional;
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
@@ -157,14 +160,16 @@ public final class LuceneNodeStorage implements NodeStorage {
         try (Stream<Path> children = Files.list(path)) {
             return children.map(child -> child.getFileName().toString())
                     .filter(name -> name.startsWith(prefix))
-                    .map(name -> SHARD_DIRECTORY_NAME.matcher(name.substring(prefix.length())))
-                    .filter(Matcher::matches)
-                    .map(name -> new ShardId(
-                            Long.parseLong(name.group(1)),
-                            Integer.parseInt(name.group(2)),
-                            Integer.parseInt(name.group(3))))
+                    .flatMap(name -> parseShardId(name.substring(prefix.length())).stream())
                     .toList();
         }
+    }
+
+    private static Optional<ShardId> parseShardId(String directoryName) {
+        return Optional.of(SHARD_DIRECTORY_NAME.matcher(directoryName))
+                .filter(Matcher::matches)
+                .map(name -> new ShardId(
+                        Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)), Integer.parseInt(name.group(3))));
     }
 
     @Override
@@ -231,24 +236,20 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     /** Reads the size of every file. Blocks. */
     public DiskUsage measureDiskUsage() {
-        LongSummaryStatistics sizes = streamChildren(path.toFile())
-                .filter(child -> SHARD_DIRECTORY_NAME.matcher(child.getName()).matches())
-                .mapToLong(LuceneNodeStorage::measureBytes)
+        Map<ShardId, File> directories = new HashMap<>();
+        DiskUsageMeter.streamChildren(path.toFile())
+                .forEach(child -> parseShardId(child.getName()).ifPresent(shard -> directories.put(shard, child)));
+        LongSummaryStatistics sizes = directories.values().stream()
+                .mapToLong(DiskUsageMeter::measureBytes)
                 .summaryStatistics();
-        return diskBudget.createUsage(sizes.getSum(), Math.max(0, sizes.getMax()));
+        return diskBudget
+                .createUsage(sizes.getSum(), Math.max(0, sizes.getMax()))
+                .withShardSizes(DiskUsageMeter.measureShardSizes(directories));
     }
 
-    /** Unlike {@link Files#walk}, it tolerates concurrent deletes. */
-    private static long measureBytes(File file) {
-        return file.isDirectory()
-                ? streamChildren(file)
-                        .mapToLong(LuceneNodeStorage::measureBytes)
-                        .sum()
-                : file.length();
-    }
-
-    private static Stream<File> streamChildren(File directory) {
-        return Stream.ofNullable(directory.listFiles()).flatMap(Stream::of);
+    @Override
+    public long computeLackingBytes(long byteCount) {
+        return Math.max(0, byteCount + diskBudget.computeReserveBytes() - measureFreeBytes());
     }
 
     /** Returns a new snapshot with the documents of {@code snapshot}, and no segment on the heap. It blocks. */
@@ -325,7 +326,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     /** Returns whether the disk has space for a second copy of {@code directory}, and for its merges. */
     boolean hasSpaceToReplace(Path directory) {
-        return measureFreeBytes() - diskBudget.computeReserveBytes() > 2 * measureBytes(directory.toFile());
+        return measureFreeBytes() - diskBudget.computeReserveBytes() > 2 * DiskUsageMeter.measureBytes(directory.toFile());
     }
 
     MappingBudget getMappingBudget() {

@@ -1,5 +1,7 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.build.BuildEstimate;
+import dev.tidemark.index.store.DiskSpaceException;
 import dev.tidemark.index.build.BuildRequest;
 import dev.tidemark.index.build.BuildResult;
 import dev.tidemark.index.store.PartitionTask;
@@ -380,10 +382,15 @@ final class LuceneShardStorage implements ShardStorage {
                 task.requiresReindexing(),
                 task.limitsSteps(),
                 node.getBuildThreadCount());
+        PartitionBuilder builder = new PartitionBuilder(node, shard);
+        LuceneSnapshot source = (LuceneSnapshot) task.source();
+        BuildEstimate estimate = builder.estimateBuild(source, request);
+        long lackingBytes = node.computeLackingBytes(estimate.resultBytes() + estimate.temporaryBytes());
+        if (lackingBytes > 0) {
+            throw new DiskSpaceException("a partition of shard " + shard, lackingBytes);
+        }
         return createCommit(commitPath -> {
-            BuildResult result = new PartitionBuilder(node, shard)
-                    .buildPartition(
-                            (LuceneSnapshot) task.source(), request, commitPath, task.progressListener()::accept);
+            BuildResult result = builder.buildPartition(source, request, commitPath, task.progressListener()::accept);
             return task.createState(result.documentCount(), result.unindexedDocumentError());
         });
     }

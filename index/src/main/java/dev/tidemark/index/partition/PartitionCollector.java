@@ -39,6 +39,9 @@ public final class PartitionCollector {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_FETCH_COUNT = 2;
 
+    /** The merges of the serving generation take and release space within this time. */
+    private static final Duration SPACE_TIMEOUT = Duration.ofSeconds(60);
+
     /** The nodes learn of a rebuild at different times, and the first ones must not get all of its work. */
     private static final Duration SOURCE_WAIT = Duration.ofSeconds(2);
 
@@ -76,7 +79,10 @@ public final class PartitionCollector {
     private Map<String, PartitionReport> reports = Map.of();
     private long nextPollNanos;
     private long buildableNanos;
+    private long fittingNanos;
+    private long lackingBytes;
     private boolean polledAllNodes;
+    private boolean paused;
     private boolean assembling;
     private boolean closed;
 
@@ -95,6 +101,7 @@ public final class PartitionCollector {
         startNanos = loop.getNanoTime();
         nextPollNanos = startNanos;
         buildableNanos = startNanos;
+        fittingNanos = startNanos;
         set.pinPartitions();
         set.setCollecting(true);
         scope.awaitResponse(set.awaitLoad(), _ -> {}, scope::reportFailure);
@@ -108,8 +115,9 @@ public final class PartitionCollector {
                 .map(set -> new PartitionCollector(host, set, target, onAssembled));
     }
 
-    /** Called periodically. While {@code paused}, it keeps its partitions, and starts no fetch and no build. */
-    public void updateCollection(boolean paused) {
+    /** Called periodically. While {@code pauses}, it keeps its partitions, and starts no fetch and no build. */
+    public void updateCollection(boolean pauses) {
+        paused = pauses;
         long now = loop.getNanoTime();
         set.setCollecting(!paused && !assembling);
         if (!set.isLoaded() || assembling) {
@@ -130,9 +138,7 @@ public final class PartitionCollector {
         streamReportedPartitions()
                 .filter(partition -> partition.buildMillis() > 0)
                 .forEach(partition -> timedPartitions.put(partition.getRange(), partition));
-        if (paused || createPlanner(reports).listUnbuildableRanges(listUnclaimedRanges()).isEmpty()) {
-            buildableNanos = now;
-        }
+        observeShortages(now);
         if (!paused) {
             reports.forEach(this::fetchPartitions);
         }
@@ -146,9 +152,42 @@ public final class PartitionCollector {
         }
     }
 
+    /** A node that lacks the space to build a range would also lack it for a backfill from home. */
+    private void observeShortages(long nowNanos) {
+        Map<String, PartitionReport> fittingReports = new HashMap<>(reports);
+        fittingReports.values().removeIf(report -> report.lackingBytes() > 0);
+        List<HashRange> obtainableRanges = new ArrayList<>(fetchNodesByRange.keySet());
+        streamReportedPartitions().forEach(partition -> obtainableRanges.add(partition.getRange()));
+        for (PartitionReport report : fittingReports.values()) {
+            report.builds().forEach(build -> obtainableRanges.add(build.range()));
+            report.sources().forEach(source -> obtainableRanges.add(source.range()));
+        }
+        boolean buildable = PartitionPlanner.subtractRanges(listMissingRanges(), obtainableRanges).isEmpty();
+        PartitionReport ownReport = reports.getOrDefault(context.node().name(), PartitionReport.EMPTY);
+        lackingBytes = paused
+                ? 0
+                : streamReportedPartitions()
+                        .filter(partition -> !fetchNodesByRange.containsKey(partition.getRange())
+                                && !ownReport.partitions().contains(partition))
+                        .mapToLong(host::computeLackingBytes)
+                        .reduce(buildable ? 0 : ownReport.lackingBytes(), Math::max);
+        if (lackingBytes == 0) {
+            fittingNanos = nowNanos;
+        }
+        if (paused || buildable || lackingBytes > 0) {
+            buildableNanos = nowNanos;
+        }
+    }
+
+    /** Returns the disk space that has been missing for {@link #SPACE_TIMEOUT}, or 0. The replica keeps its partitions meanwhile. */
+    public long getLackingBytes() {
+        return assembling || loop.getNanoTime() - fittingNanos < SPACE_TIMEOUT.toNanos() ? 0 : lackingBytes;
+    }
+
     /** Returns whether copying a peer's commit would cost no more than continuing: no partition has arrived, or one must be built. */
     public boolean prefersCopy() {
         return !assembling
+                && lackingBytes == 0
                 && set.isLoaded()
                 && ((selectedPartitions.isEmpty() && fetchNodesByRange.isEmpty())
                         || (polledAllNodes && !listUnclaimedRanges().isEmpty()));
@@ -173,9 +212,9 @@ public final class PartitionCollector {
         return countsByRange.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Returns the position of the oldest partition that the replica may use, or {@code maximumSeqNo} if that is lower. */
+    /** Returns the position of the oldest partition that the replica may use, or {@code maximumSeqNo} if that is lower or the collector is paused. */
     public long findOldestSeqNo(long maximumSeqNo) {
-        return Stream.concat(
+        return paused ? maximumSeqNo : Stream.concat(
                         streamKnownPartitions().map(Partition::getSeqNo),
                         listBuilds().stream().map(RunningBuild::seqNo))
                 .reduce(maximumSeqNo, Math::min);
@@ -315,6 +354,7 @@ public final class PartitionCollector {
         }
         report.partitions().stream()
                 .filter(partition -> isUsable(partition)
+                        && host.computeLackingBytes(partition) == 0
                         && fetchNodesByRange.keySet().stream().noneMatch(partition.getRange()::overlaps))
                 .findFirst()
                 .ifPresent(partition -> startFetch(node, report.openingId(), partition));

@@ -1,5 +1,7 @@
 package dev.tidemark.index.partition;
 
+import dev.tidemark.index.store.DiskSpaceException;
+import dev.tidemark.index.store.ShardStorage.CommitFile;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
@@ -99,7 +101,7 @@ public final class PartitionHost {
         for (PartitionBuild build : builds) {
             PartitionSet set = sets.get(build.getShard());
             RunningBuild running = build.describeBuild(loop.getNanoTime());
-            if (set == null || !set.isLeased(running.range(), running.seqNo())) {
+            if (set == null || view.isPaused(build.getShard()) || !set.isLeased(running.range(), running.seqNo())) {
                 build.cancelBuild();
             }
         }
@@ -161,6 +163,11 @@ public final class PartitionHost {
         return closed;
     }
 
+    long computeLackingBytes(Partition partition) {
+        return storage.computeLackingBytes(
+                partition.files().stream().mapToLong(CommitFile::length).sum());
+    }
+
     RoleContext getContext() {
         return context;
     }
@@ -208,6 +215,7 @@ public final class PartitionHost {
         BuildFailures failure = failures.get(shard);
         boolean mayBuild = set.isLoaded()
                 && pressure == DiskPressure.NONE
+                && !view.isPaused(shard)
                 && (failure == null || loop.getNanoTime() - failure.retryNanos() >= 0);
         for (HashRange range : request.assignedRanges()) {
             Stream<HashRange> claimedRanges = Stream.concat(
@@ -219,6 +227,7 @@ public final class PartitionHost {
             }
         }
         List<BuildSource> sources = mayBuild ? view.listSources(shard, request.minimumSeqNo()) : List.of();
+        boolean hasProgress = listBuilds(request).stream().anyMatch(build -> build.documentsDone() > 0);
         return new PartitionReport(
                 set.getOpeningId(),
                 listPartitions(set, request),
@@ -227,7 +236,8 @@ public final class PartitionHost {
                 builds.size(),
                 storage.getMaxBuildCount(),
                 set.isCollecting(),
-                failure == null ? null : failure.rebuildError());
+                failure == null ? null : failure.rebuildError(),
+failure == null || hasProgress ? 0 : failure.lackingBytes());
     }
 
     private static List<Partition> listPartitions(PartitionSet set, PartitionRequest request) {
@@ -285,11 +295,17 @@ public final class PartitionHost {
 
     private void handleBuildFailure(PartitionBuild build, ShardId sourceShard, Throwable cause) {
         builds.remove(build);
-        if (!build.isCancelled()) {
-            LOG.error("Shard {} cannot build a partition from shard {}", build.getShard(), sourceShard, cause);
-            failures.compute(
-                    build.getShard(), (_, previous) -> BuildFailures.addFailure(previous, cause, loop.getNanoTime()));
+        if (build.isCancelled()) {
+            return;
+        }
+        ShardId shard = build.getShard();
+        BuildFailures previous = failures.get(shard);
+        failures.put(shard, BuildFailures.addFailure(previous, cause, loop.getNanoTime()));
+        if (!(cause instanceof DiskSpaceException)) {
+            LOG.error("Shard {} cannot build a partition from shard {}", shard, sourceShard, cause);
             view.scrubSource(sourceShard);
+        } else if (previous == null) {
+            LOG.warn("Shard {} builds no partition on this node: {}", shard, cause.getMessage());
         }
     }
 }

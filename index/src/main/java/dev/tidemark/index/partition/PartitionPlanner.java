@@ -63,11 +63,6 @@ final class PartitionPlanner {
         return remainders;
     }
 
-    /** Returns the parts of {@code ranges} for which no node has a source. */
-    List<HashRange> listUnbuildableRanges(List<HashRange> ranges) {
-        return subtractRanges(ranges, streamSources().map(BuildSource::range).toList());
-    }
-
     /** Divides {@code unclaimedRanges} into partitions, and returns those for which a node has a free slot, by node. */
     Map<String, List<HashRange>> assignRanges(List<HashRange> unclaimedRanges) {
         List<HashRange> remainingRanges = unclaimedRanges;

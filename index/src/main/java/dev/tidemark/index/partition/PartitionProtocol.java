@@ -38,6 +38,7 @@ public final class PartitionProtocol {
      * @param buildCount the node's running builds of any shard, of at most {@code maxBuildCount}
      * @param collecting whether the node's own replica of the shard is collecting partitions
      * @param rebuildError names a document for which a build has failed
+     * @param lackingBytes positive if the node's last build has not fit on its disk
      */
     public record PartitionReport(
             long openingId,
@@ -47,8 +48,8 @@ public final class PartitionProtocol {
             int buildCount,
             int maxBuildCount,
             boolean collecting,
-            @Nullable String rebuildError) {
-        static final PartitionReport EMPTY = new PartitionReport(0, List.of(), List.of(), List.of(), 0, 0, false, null);
+            @Nullable String rebuildError, long lackingBytes) {
+        static final PartitionReport EMPTY = new PartitionReport(0, List.of(), List.of(), List.of(), 0, 0, false, null, 0);
     }
 
     /** A partition that is being built from the snapshot at {@code seqNo}. */

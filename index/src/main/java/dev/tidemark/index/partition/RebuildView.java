@@ -20,6 +20,9 @@ public interface RebuildView {
     /** Returns whether {@code shard} may belong to a catalog that the node has yet to receive. */
     boolean isAheadOfCatalog(ShardId shard);
 
+    /** Returns whether an operator has paused the rebuild in this region. */
+    boolean isPaused(ShardId shard);
+
     /** Returns whether a document that exceeds the step limit must fail the rebuild. */
     boolean limitsSteps(ShardId shard);
 

@@ -28,6 +28,11 @@ record NodeRebuildView(ReplicaManager manager, PointHistory pointHistory) implem
     }
 
     @Override
+    public boolean isPaused(ShardId shard) {
+        return getRegion().isRebuildPaused(shard);
+    }
+
+    @Override
     public boolean limitsSteps(ShardId shard) {
         return getRegion().isRebuildRevocable(shard);
     }

@@ -171,6 +171,15 @@ final class RegionSnapshot {
                         .isPresent();
     }
 
+    /** Returns whether an operator has paused the region's work on the generation of {@code shard}. */
+    boolean isRebuildPaused(ShardId shard) {
+        return !isServed(shard)
+                && findLatestIndex(shard)
+                        .filter(index -> index.isRebuildPaused(node.region())
+                                && index.getNextGeneration(node.region()).number() == shard.generation())
+                        .isPresent();
+    }
+
     /** Searches that overload a bad layout throttle background work, and must not delay its rollback. */
     boolean isBackground(ShardId shard) {
         return !isServed(shard)

@@ -357,6 +357,12 @@ final class Replica {
         if (!scope.isOpen()) {
             return;
         }
+        long lackingBytes = recovery.getLackingBytes();
+        if (lackingBytes > 0) {
+            host.publishStatus(ReplicaStatus.createOutOfSpace(
+                    shard, host.getRegion().getNode().name(), lackingBytes));
+            return;
+        }
         List<Tick> ticks = listReportedTicks();
         Optional<HeldTick> newest = heldTicks.findNewest(Long.MAX_VALUE);
         long documentsDone = recovery.isRestoring()

@@ -283,7 +283,7 @@ public final class ReplicaManager {
         }
         if (diskPolicy.isAbandoned(shard)) {
             link.updateReplica(
-                    ReplicaStatus.createOutOfSpace(shard, current.getNode().name()));
+                    ReplicaStatus.createOutOfSpace(shard, current.getNode().name(), 0));
         }
     }
 

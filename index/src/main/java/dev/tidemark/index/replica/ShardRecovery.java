@@ -164,18 +164,19 @@ final class ShardRecovery implements ShardApplier.Owner {
         if (phase instanceof Streaming(ShardApplier applier) && idle) {
             applier.maybeReopenTick();
         }
-        boolean paused = budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard);
+        boolean lacksSpace = budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard);
+        boolean paused = lacksSpace || region.isRebuildPaused(shard);
         if (phase instanceof Copying(CommitCopy copy)) {
             copy.setPaused(paused);
             // The copy has its own links to the files that it reuses. A replica without a position has never reported a
             // commit.
-            if (paused && copy.hasStartedTransfer() && idlePosition == null) {
+            if (lacksSpace && copy.hasStartedTransfer() && idlePosition == null) {
                 commitManager.retireCommits(_ -> true);
             }
         }
         if (phase instanceof Streaming(ShardApplier applier)) {
             // A backfill keeps its subscription, because only home has the tombstones of a gap.
-            applier.setPaused(paused && applier.getBackfill() != null);
+            applier.setPaused(lacksSpace && applier.getBackfill() != null);
         }
         if (phase instanceof Collecting(PartitionCollector collector)) {
             reviseCollection(region, collector, paused);
@@ -214,6 +215,11 @@ final class ShardRecovery implements ShardApplier.Owner {
 
     boolean isCollecting() {
         return phase instanceof Collecting;
+    }
+
+    /** Returns the disk space that the replica lacks for its partitions, or 0. */
+    long getLackingBytes() {
+        return phase instanceof Collecting(PartitionCollector collector) ? collector.getLackingBytes() : 0;
     }
 
     boolean isRestoring() {

@@ -45,6 +45,11 @@ public interface NodeStorage {
         return Long.MAX_VALUE;
     }
 
+    /** Returns by how much {@code byteCount} new bytes would exceed the space beyond the reserve, or 0, without blocking. */
+    default long computeLackingBytes(long byteCount) {
+        return 0;
+    }
+
     /** Deletes all files of {@code shard}, whose storage is closed. Blocks. */
     void deleteShard(ShardId shard) throws IOException;
 }

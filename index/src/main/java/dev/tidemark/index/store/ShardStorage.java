@@ -67,7 +67,11 @@ public interface ShardStorage extends AutoCloseable {
     /** Verifies the files that were not reused, and makes the import a commit. */
     Commit finishImport(long commitId, ShardState state) throws IOException;
 
-    /** Indexes the documents of {@code task} into a new commit with final segments. A failure leaves no file. */
+    /**
+     * Indexes the documents of {@code task} into a new commit with final segments. A failure leaves no file.
+     *
+     * @throws DiskSpaceException if its estimated size does not fit
+     */
     Commit buildPartition(PartitionTask task) throws IOException;
 
     /** Makes a new commit of the commits {@code commitIds} of {@code partitions}, on the same node, without copying their files. */

@@ -117,6 +117,12 @@ final class ModelHome {
         appendCatalog(getIndex().generations(), getIndex().activeGenerations());
     }
 
+    void setRebuildPaused(boolean paused) {
+        IndexMetadata index = getIndex();
+        Generation target = index.getTargetGeneration().withPausedRegions(paused ? List.of(REGION) : List.of());
+        appendCatalog(List.of(index.getActiveGeneration(REGION), target), index.activeGenerations());
+    }
+
     void cutOver() {
         Generation target = getIndex().getTargetGeneration();
         appendCatalog(List.of(target), target.number());

@@ -2,6 +2,7 @@ package dev.tidemark.index.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
@@ -172,6 +173,42 @@ class PartitionRebuildTest extends RecoveryFixture {
         region.home.clusterVersion = ClusterVersion.LATEST;
         region.home.changeDefinition();
         awaitCompletion("c");
+    }
+
+    @Test
+    void replicaWithoutSpaceKeepsItsPartitionsAndNamesTheLackingBytes() throws IOException {
+        stopWrites();
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("partitions", () -> getStatus("c").documentsDone() > 150);
+        getStorage("c").spareBytes = 0;
+        region.simulation.runFor(Duration.ofSeconds(5));
+        List<Path> files = getStorage("c").listPartitionFiles();
+        region.awaitCondition("the report", () -> getStatus("c").isOutOfSpace());
+        assertThat(getStatus("c").rebuildError()).containsPattern("node \\[c].* lacks at least \\d+ bytes");
+        assertThat(getStorage("c").listPartitionFiles()).isNotEmpty().isEqualTo(files);
+
+        getStorage("c").spareBytes = Long.MAX_VALUE;
+        awaitCompletion("c");
+        assertThat(countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(countDocuments());
+    }
+
+    @ParameterizedTest
+    @EnumSource(Generation.Source.class)
+    void pausedRegionIndexesNothingUntilItIsResumed(Generation.Source source) {
+        region.cutsOver = false;
+        region.home.beginRebuild(source, ON_NODE_C, "keyword");
+        region.awaitCondition("progress", () -> getStatus("c").documentsDone() > 0);
+        region.home.setRebuildPaused(true);
+        region.simulation.runFor(Duration.ofSeconds(3));
+        List<Long> counts = SimulatedRegion.NODES.stream().map(this::countBuiltDocuments).toList();
+        region.simulation.runFor(Duration.ofSeconds(35));
+        assertThat(SimulatedRegion.NODES).map(this::countBuiltDocuments).isEqualTo(counts);
+        assertThat(getStatus("c").exactFromSeqNo()).isZero();
+
+        region.home.setRebuildPaused(false);
+        awaitCompletion("c");
+        assertThat(region.homeRequests.isEmpty()).isEqualTo(source == Generation.Source.LOCAL);
+        assertThat(region.homeRequests).allMatch(request -> request.sinceSeqNo() == 0);
     }
 
     @Test

@@ -35,6 +35,9 @@ final class VolatileStorage implements NodeStorage {
     /** The free space while there is no pressure. */
     long freeBytes = 1000;
 
+    /** The space for a partition that the node fetches. */
+    long spareBytes = Long.MAX_VALUE;
+
     boolean hadPressure;
 
     /** Whether a write has failed or a file has been damaged, either of which may fail a replica. */
@@ -115,6 +118,12 @@ final class VolatileStorage implements NodeStorage {
     public DiskPressure measureDiskPressure(DiskPressure previous) {
         hadPressure |= pressure != DiskPressure.NONE;
         return pressure;
+    }
+
+    @Override
+    public long computeLackingBytes(long byteCount) {
+        hadPressure |= byteCount > spareBytes;
+        return Math.max(0, byteCount - spareBytes);
     }
 
     @Override

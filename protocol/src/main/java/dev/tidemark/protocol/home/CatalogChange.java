@@ -43,6 +43,7 @@ public sealed interface CatalogChange
     sealed interface OfRebuild extends OfIndex
             permits AbortRebuildRequest,
                     AllowCutoverRequest,
+                    PauseRebuildRequest,
                     ReleaseGenerationRequest,
                     RollBackRebuildRequest,
                     RollBackRegionRequest {}

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.home;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
@@ -21,13 +22,17 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param confirmedFields the fields that the new mapping may drop or retype
  * @param keepPrevious how long the previous generation stays current after the last cutover
+ * @param regions those that begin to build, while the others begin paused; empty for all
+ * @param ignoresDiskSpace whether the rebuild begins even if a node seems to lack the space for it
  */
 public record RebuildOptions(
-        Generation.Source source, boolean manualCutover, List<String> confirmedFields, Duration keepPrevious) {
+        Generation.Source source, boolean manualCutover, List<String> confirmedFields, Duration keepPrevious, List<String> regions, boolean ignoresDiskSpace) {
     public static final String CONFIRMED_FIELDS_KEY = "confirm_field_changes";
+    public static final String IGNORE_DISK_SPACE_KEY = "ignore_disk_space";
+    public static final String REGIONS_KEY = "regions";
 
     public RebuildOptions(Generation.Source source, boolean manualCutover) {
-        this(source, manualCutover, List.of(), Duration.ZERO);
+        this(source, manualCutover, List.of(), Duration.ZERO, List.of(), false);
     }
 
     /** Parses the options and removes them from {@code body}, or throws status 400. */
@@ -38,16 +43,29 @@ public record RebuildOptions(
         boolean manual =
                 extractChoice(body, "cutover", List.of("auto", "manual")).equals("manual");
         List<String> confirmedFields = extractConfirmedFields(body);
+        JsonObjectReader reader = new JsonObjectReader(body, "rebuild", "illegal_argument_exception");
+        List<String> regions = reader.listStrings(REGIONS_KEY);
+        if (regions.isEmpty() && body.hasNonNull(REGIONS_KEY)) {
+            throw ApiException.illegalArgument("[" + REGIONS_KEY + "] must name a region; omit it to build in all");
+        }
+        boolean ignoresDiskSpace = reader.getBoolean(IGNORE_DISK_SPACE_KEY, false);
         Duration keepPrevious;
         try {
-            keepPrevious = Units.parseRetention(new JsonObjectReader(body, "rebuild", "illegal_argument_exception")
-                    .getString("keep_previous", "0s"));
+            keepPrevious = Units.parseRetention(reader.getString("keep_previous", "0s"));
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument("invalid [keep_previous]: " + e.getMessage());
         }
-        body.remove("keep_previous");
+        body.remove(List.of("keep_previous", REGIONS_KEY, IGNORE_DISK_SPACE_KEY));
         return new RebuildOptions(
-                fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields, keepPrevious);
+                fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields, keepPrevious, regions, ignoresDiskSpace);
+    }
+
+    /** Throws status 400 until every node can pause a rebuild. */
+    public static void checkPauseSupported(Catalog catalog) {
+        if (!catalog.clusterVersion().hasRebuildControls()) {
+            throw ApiException.illegalArgument("a paused rebuild needs cluster version 0.6, and the cluster has "
+                    + catalog.clusterVersion().getLabel() + "; upgrade every node first");
+        }
     }
 
     /** Removes {@link #CONFIRMED_FIELDS_KEY}, which the body of a new index may have too, and returns its names. */

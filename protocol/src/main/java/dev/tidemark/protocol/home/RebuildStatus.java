@@ -24,6 +24,7 @@ public record RebuildStatus(
     /** The lower-case name is the API's {@code state}. */
     public enum State {
         BUILDING,
+        PAUSED,
         READY,
         ACTIVE,
         FAILED,
