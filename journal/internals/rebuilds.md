@@ -4,8 +4,24 @@
 
 | `source` | documents come from | WAN traffic |
 | --- | --- | --- |
-| `local`, which `auto` prefers | The region's active generation; from home for a range that no local replica can serve. An unfinished replica that misses part of the stream starts again, up to three times; any other fetches the changes from home. | Only in those cases |
+| `local`, which `auto` prefers | The region's active generation, as partitions. From home for a shard with a range that no node can build for 30 s, and below cluster version 0.6. A replica that misses part of the stream before it is exact starts again, up to three times; any other fetches the changes from home. | Only in those cases |
 | `home` | The home store | One copy per region, in the capacity that live replication leaves |
+
+### Partitions
+
+A partition is a commit with one hash range of a new shard, built from one snapshot of one old shard. See [the design](../pinned-rebuild.md).
+
+| step | rule | code |
+| --- | --- | --- |
+| Polling | Every 200 ms, an empty replica asks its peers and the nodes of its old shards for their partitions and builds. A report counts for 3 s. | `PartitionCollector`, `ReportTable` |
+| Dividing | An old shard has one partition for every four build slots of its nodes, of at least 100,000 documents and at most `rebuild.partition_documents`. A slot has up to four threads, with 96 MB of heap each. | `PartitionPlanner`, `BuildLimits` |
+| Assigning | The first collecting replica in placement order gives each missing range to the least loaded node that has a current snapshot of it. | `PartitionPlanner` |
+| Repeating | An idle node repeats a build that has taken 5 s more than twice the median time per document. The slower one is cancelled. | `PartitionPlanner` |
+| Fetching | A replica fetches two partitions at a time, each at up to 315 MB/s, and links those of its own node. One that has none yet, or would need a new build, copies an exact peer instead. | `CommitCopy` |
+| Replaying | The assembled commit is at the oldest partition's tick, and is exact from the newest one's. | `ShardApplier`, `PartitionFilter` |
+| Deleting | A node keeps a partition for 30 s after the last request that lacked it, and for 90 s after a restart. | `PartitionSet` |
+
+### From home
 
 One replica of each shard indexes the documents. The others prefetch its commits inside the region, at up to 105 MB/s each, and index live
 writes only once the region has built every shard. If the indexing replica is lost, another continues from the last commit that it has fetched,
@@ -21,6 +37,7 @@ kept for a rollback has the priority of a serving one, so a rollback also works 
 | state | meaning |
 | --- | --- |
 | `building` | The region copies documents, and applies live writes to both generations. |
+| `paused` | An operator has paused the region. It cancels its running builds, keeps the finished ones, and requests no chunk or file. Replicas that have a writer still apply live writes. |
 | `ready` | Every shard is committed, read into the page cache and the [search cache](../../docs/search.md#search-cache), and current. |
 | `active` | Reads use the new generation. The region deletes the old one, unless it keeps it for a rollback. |
 | `failed` | The new mapping rejects a stored document, which `error` names. Fix or delete it, and start again. Or no node of a shard has [disk space](#too-little-disk-space) for it. |
@@ -36,6 +53,9 @@ A region does not wait for every replica:
 Every 30 s the leader [logs](../../docs/monitoring.md) the replicas that a cutover waits for, and their nodes log what each is doing.
 
 ## Too little disk space
+
+The leader refuses a start if a node of a reachable region lacks the space for its new replicas beyond its reserve. It takes their size from the lower median of the old shards' commits (`RebuildEstimator`).
+A node begins no build or fetch that does not fit. After 60 s of that, its replica counts as abandoned, but keeps its partitions, and continues once there is space.
 
 A node with a [nearly full disk](replicas.md) pauses its replicas of the new generation, and then deletes them. It abandons a replica that it has
 had to delete twice, whose backfill has been paused for five minutes, or whose deletion does not end a pause of a minute. It tries again once a tenth more space is free than after the deletion.

@@ -55,7 +55,7 @@ The block checksums take 2.5 MB of heap per GB of open files. They cost about 5%
 
 ## Files
 An index node keeps each replica in `index/<index id>-<generation>-<shard>/`. Each `commit-N` directory is a Lucene
-index, its attribute updates in `updates-ID`, the unflushed documents in `buffered.records`, and `commit.state`; `scratch-N` is the writer's and is discarded at a restart. They share files through hard
+index, its attribute updates in `updates-ID`, the unflushed documents in `buffered.records`, and `commit.state`; `scratch-N` is the writer's and is discarded at a restart. `index/partitions-…/` has the [partitions](rebuilds.md#partitions) of a rebuild. They share files through hard
 links, which the file system must support.
 
 ## A shard
