@@ -1,7 +1,7 @@
 """RB-14, FT-08: after a pause for a nearly full disk, a rebuild with source local fetches the rest from home.
 
-Needs root, for a tmpfs. Expected: no bulk WAN bytes, because the serving generation stays available. The small chunks
-only make the rebuild last some seconds. The control does not fill the disk. With --past-retention, the writes during
+Needs root, for a tmpfs. Expected: no bulk WAN bytes, because the serving generation stays available. The small
+partitions only make the rebuild last some seconds. The control does not fill the disk. With --past-retention, the writes during
 the pause exceed the retention of the relays.
 """
 
@@ -37,9 +37,7 @@ def reproduce() -> list[str]:
         "--rtt",
         "2ms",
         "--set",
-        "backfill.chunk_bytes=4kb",
-        "--set",
-        "backfill.window_chunks=2",
+        "rebuild.partition_documents=1000",
         *(["--set", "channel.retention_bytes=1mb"] if IS_PAST_RETENTION else []),
     ) as cluster:
         home_url, region_url = cluster.get_url(), cluster.get_url(REGION)
@@ -54,7 +52,7 @@ def reproduce() -> list[str]:
             write_documents(home_url, "listings", range(DOCUMENT_COUNT), padding_bytes=300)
             send_checked("POST", f"{region_url}/_refresh")
             send_checked("POST", f"{home_url}/listings/_rebuild", {"source": "local"})
-            require_condition(wait_until(get_copied_count, 20, 0.02), "the backfill has started")
+            require_condition(wait_until(get_copied_count, 20, 0.02), "the rebuild has started")
             if not IS_CONTROL:
                 usage = shutil.disk_usage(mount_point)
                 with open(mount_point / "filler", "wb") as file:

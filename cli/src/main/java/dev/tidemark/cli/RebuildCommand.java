@@ -173,7 +173,13 @@ final class RebuildCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ObjectNode body = createBody();
         long actionCount = Stream.of(
-                        !body.isEmpty() || dryRun, watch, switchRegion != null, abort, rollbackRegion != null, pauseRegion != null, resumeRegion != null)
+                        !body.isEmpty() || dryRun,
+                        watch,
+                        switchRegion != null,
+                        abort,
+                        rollbackRegion != null,
+                        pauseRegion != null,
+                        resumeRegion != null)
                 .filter(chosen -> chosen)
                 .count();
         if (actionCount > 1) {

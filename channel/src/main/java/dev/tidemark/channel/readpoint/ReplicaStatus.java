@@ -84,7 +84,7 @@ public record ReplicaStatus(
     /** {@code lackingBytes} is 0 if it is unknown. */
     public static ReplicaStatus createOutOfSpace(ShardId shard, String node, long lackingBytes) {
         String error = "too little disk space on node [" + node + "] for shard " + shard.shardNumber()
- + (lackingBytes > 0 ? ", which lacks at least " + lackingBytes + " bytes" : "");
+                + (lackingBytes > 0 ? ", which lacks at least " + lackingBytes + " bytes" : "");
         return new ReplicaStatus(shard, Phase.OUT_OF_SPACE, List.of(), 0, 0, 0, 0, 0, error);
     }
 

@@ -2,9 +2,6 @@ package dev.tidemark.gateway.admin;
 
 import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 
-import dev.tidemark.protocol.home.PauseRebuildRequest;
-import dev.tidemark.protocol.home.GetCatalogRequest;
-import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -18,8 +15,11 @@ import dev.tidemark.protocol.home.AbortRebuildRequest;
 import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChange;
+import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.DryRunRequest;
+import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
+import dev.tidemark.protocol.home.PauseRebuildRequest;
 import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
@@ -151,8 +151,8 @@ public final class RebuildRoutes {
     private CompletableFuture<RestResponse> setPaused(RestRequest request, boolean paused) {
         CatalogChangeSender.Arrival arrival =
                 home.changeSender().recordArrival(request.getArrival().readDelay());
-        PauseRebuildRequest change =
-                new PauseRebuildRequest(request.getIndexName(), request.getParameters().get("region"), paused);
+        PauseRebuildRequest change = new PauseRebuildRequest(
+                request.getIndexName(), request.getParameters().get("region"), paused);
         return home.callIdempotent(request, new GetCatalogRequest())
                 .thenCompose(current -> {
                     RebuildOptions.checkPauseSupported(current.catalog());

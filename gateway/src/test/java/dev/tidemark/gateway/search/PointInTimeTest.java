@@ -32,7 +32,8 @@ class PointInTimeTest {
 
     private static ReadSession createSession(int publicNumber) {
         Generation generation = new Generation(
-                1, 1, new Layout(1, 0, false, "{}", "{}"), Generation.Source.HOME, Map.of()).withPublicNumber(publicNumber);
+                        1, 1, new Layout(1, 0, false, "{}", "{}"), Generation.Source.HOME, Map.of())
+                .withPublicNumber(publicNumber);
         IndexMetadata index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
         Catalog catalog =
                 Catalog.create(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);

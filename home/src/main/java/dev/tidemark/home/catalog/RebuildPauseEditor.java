@@ -28,8 +28,9 @@ public record RebuildPauseEditor(CatalogEditor editor) {
         }
         List<Generation> generations = index.generations().stream()
                 .map(generation -> generation.withPausedRegions(index.listBuildingRegions().stream()
-                        .filter(building ->
-                                regions.contains(building) ? paused : generation.pausedRegions().contains(building))
+                        .filter(building -> regions.contains(building)
+                                ? paused
+                                : generation.pausedRegions().contains(building))
                         .filter(isBuilder(index, generation))
                         .toList()))
                 .toList();

@@ -2,8 +2,6 @@ package dev.tidemark.home.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tidemark.protocol.home.PauseRebuildRequest;
-import dev.tidemark.home.catalog.RebuildPauseEditor;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
@@ -19,6 +17,7 @@ import dev.tidemark.home.catalog.CatalogRecovery;
 import dev.tidemark.home.catalog.DeletedIndexEditor;
 import dev.tidemark.home.catalog.HomeMove;
 import dev.tidemark.home.catalog.MembershipEditor;
+import dev.tidemark.home.catalog.RebuildPauseEditor;
 import dev.tidemark.home.catalog.RollbackCheck;
 import dev.tidemark.home.catalog.WriteHoldEditor;
 import dev.tidemark.home.flow.CommitTimeline;
@@ -45,6 +44,7 @@ import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.MoveHomeRequest;
+import dev.tidemark.protocol.home.PauseRebuildRequest;
 import dev.tidemark.protocol.home.PurgeIndexRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.RecordLoadedExportRequest;

@@ -6,7 +6,6 @@ import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.protocol.home.PauseRebuildRequest;
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -29,6 +28,7 @@ import dev.tidemark.protocol.home.CreateIndexRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
 import dev.tidemark.protocol.home.GetReplicationRequest;
+import dev.tidemark.protocol.home.PauseRebuildRequest;
 import dev.tidemark.protocol.home.RebuildStatus;
 import dev.tidemark.protocol.home.RebuildStatus.State;
 import dev.tidemark.protocol.home.ReleaseGenerationRequest;
@@ -144,8 +144,8 @@ class RebuildTest {
 
         assertThatThrownBy(() -> beginRebuild("{'settings':{'number_of_replicas':2}}"))
                 .hasMessageContainingAll("node [eu-1] lacks 200 bytes", "node [eu-3] lacks 200 bytes");
-        for (String body : List.of(
-                "{'ignore_disk_space':true}", "{'regions':['us']}", "{'settings':{'number_of_shards':3}}")) {
+        for (String body :
+                List.of("{'ignore_disk_space':true}", "{'regions':['us']}", "{'settings':{'number_of_shards':3}}")) {
             beginRebuild(body);
             home.call(new AbortRebuildRequest(INDEX_NAME));
         }
@@ -807,7 +807,14 @@ class RebuildTest {
         Map<String, Integer> generations =
                 Map.of(INDEX_NAME, index.getActiveGeneration(region).publicNumber());
         home.call(new RegionReport(
-                new RegionStatus(region, region + "-1", tick, 100L, generations, link, replicas, List.of()), 0, List.of(), diskUsages, 0, null, false, false));
+                new RegionStatus(region, region + "-1", tick, 100L, generations, link, replicas, List.of()),
+                0,
+                List.of(),
+                diskUsages,
+                0,
+                null,
+                false,
+                false));
     }
 
     private ReplicaStatus createCurrentReplica(ShardId shard) {

@@ -1,6 +1,5 @@
 package dev.tidemark.index.apply;
 
-import java.util.function.Predicate;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /** Applies consecutive batches, of which only the final state will be read: one record per id. A put absorbs later updates. */
 final class ApplyStep {

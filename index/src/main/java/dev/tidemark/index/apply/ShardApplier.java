@@ -1,14 +1,12 @@
 package dev.tidemark.index.apply;
 
-import dev.tidemark.core.record.DocumentRecord;
-import java.time.Duration;
-import java.util.function.Predicate;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -18,11 +16,13 @@ import dev.tidemark.index.store.RecordSink;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,12 +126,7 @@ public final class ShardApplier {
     /** Returns the position through the last completed step. The writer may hold later records. */
     public StreamPosition getPosition() {
         return new StreamPosition(
-                appliedSeqNo,
-                appliedTick,
-                history,
-                exactFromSeqNo,
-                getBackfillProgress(),
-                definitionSeqNo);
+                appliedSeqNo, appliedTick, history, exactFromSeqNo, getBackfillProgress(), definitionSeqNo);
     }
 
     private @Nullable BackfillProgress getBackfillProgress() {
@@ -229,10 +224,8 @@ public final class ShardApplier {
             sink.applyRecord(record);
             lastRecordSeqNo = record.seqNo();
         };
-        TaskScope.Action applyBatches = () -> environment
-                .metrics()
-                .appliedRecords()
-                .increment(ApplyStep.applyBatches(batches, filter, trackingSink));
+        TaskScope.Action applyBatches = () ->
+                environment.metrics().appliedRecords().increment(ApplyStep.applyBatches(batches, filter, trackingSink));
         if (endTick == null || !isSnapshotDue()) {
             scope.submitAction(environment.executor(), applyBatches, () -> {
                 finishStep(batches, endSeqNo, endTick);

@@ -1,8 +1,5 @@
 package dev.tidemark.index.lucene;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Optional;
 import dev.tidemark.channel.readpoint.DiskUsage;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
@@ -24,9 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -169,7 +169,9 @@ public final class LuceneNodeStorage implements NodeStorage {
         return Optional.of(SHARD_DIRECTORY_NAME.matcher(directoryName))
                 .filter(Matcher::matches)
                 .map(name -> new ShardId(
-                        Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)), Integer.parseInt(name.group(3))));
+                        Long.parseLong(name.group(1)),
+                        Integer.parseInt(name.group(2)),
+                        Integer.parseInt(name.group(3))));
     }
 
     @Override
@@ -326,7 +328,8 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     /** Returns whether the disk has space for a second copy of {@code directory}, and for its merges. */
     boolean hasSpaceToReplace(Path directory) {
-        return measureFreeBytes() - diskBudget.computeReserveBytes() > 2 * DiskUsageMeter.measureBytes(directory.toFile());
+        return measureFreeBytes() - diskBudget.computeReserveBytes()
+                > 2 * DiskUsageMeter.measureBytes(directory.toFile());
     }
 
     MappingBudget getMappingBudget() {

@@ -25,6 +25,7 @@ record BuildFailures(int count, long retryNanos, @Nullable String rebuildError, 
         return new BuildFailures(
                 count + 1,
                 nowNanos + (MIN_RETRY_DELAY.toNanos() << Math.min(count, MAX_DOUBLING_COUNT)),
-                cause instanceof StepLimitException ? cause.getMessage() : null, 0);
+                cause instanceof StepLimitException ? cause.getMessage() : null,
+                0);
     }
 }

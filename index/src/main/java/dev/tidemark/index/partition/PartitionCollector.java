@@ -145,10 +145,12 @@ public final class PartitionCollector {
         if (now - nextPollNanos >= 0) {
             nextPollNanos = now + POLL_INTERVAL.toNanos();
             Map<String, List<HashRange>> assignments =
-                    !paused && polledAllNodes && !awaitsSources(sourceNodes) && isAssigner(replicaNodes) ? planAssignments() : Map.of();
+                    !paused && polledAllNodes && !awaitsSources(sourceNodes) && isAssigner(replicaNodes)
+                            ? planAssignments()
+                            : Map.of();
             List<HashRange> missingRanges = listMissingRanges();
-            nodes.forEach(node ->
-                    reportTable.sendRequest(node, createRequest(missingRanges, assignments.getOrDefault(node, List.of()))));
+            nodes.forEach(node -> reportTable.sendRequest(
+                    node, createRequest(missingRanges, assignments.getOrDefault(node, List.of()))));
         }
     }
 
@@ -162,7 +164,8 @@ public final class PartitionCollector {
             report.builds().forEach(build -> obtainableRanges.add(build.range()));
             report.sources().forEach(source -> obtainableRanges.add(source.range()));
         }
-        boolean buildable = PartitionPlanner.subtractRanges(listMissingRanges(), obtainableRanges).isEmpty();
+        boolean buildable = PartitionPlanner.subtractRanges(listMissingRanges(), obtainableRanges)
+                .isEmpty();
         PartitionReport ownReport = reports.getOrDefault(context.node().name(), PartitionReport.EMPTY);
         lackingBytes = paused
                 ? 0
@@ -214,10 +217,12 @@ public final class PartitionCollector {
 
     /** Returns the position of the oldest partition that the replica may use, or {@code maximumSeqNo} if that is lower or the collector is paused. */
     public long findOldestSeqNo(long maximumSeqNo) {
-        return paused ? maximumSeqNo : Stream.concat(
-                        streamKnownPartitions().map(Partition::getSeqNo),
-                        listBuilds().stream().map(RunningBuild::seqNo))
-                .reduce(maximumSeqNo, Math::min);
+        return paused
+                ? maximumSeqNo
+                : Stream.concat(
+                                streamKnownPartitions().map(Partition::getSeqNo),
+                                listBuilds().stream().map(RunningBuild::seqNo))
+                        .reduce(maximumSeqNo, Math::min);
     }
 
     /** Names a document that the new mapping rejects. */
@@ -322,8 +327,8 @@ public final class PartitionCollector {
     private boolean isAssigner(List<String> replicaNodes) {
         return replicaNodes.stream()
                 .takeWhile(node -> !node.equals(context.node().name()))
-                .noneMatch(
-                        node -> reports.getOrDefault(node, PartitionReport.EMPTY).collecting());
+                .noneMatch(node ->
+                        reports.getOrDefault(node, PartitionReport.EMPTY).collecting());
     }
 
     private Map<String, List<HashRange>> planAssignments() {
@@ -380,7 +385,8 @@ public final class PartitionCollector {
         copied.ifPresent(commit -> set.addPartition(new Partition(commit, partition.files(), 0)));
         selectLocalPartitions();
         scope.scheduleTask(
-                copied.isPresent() ? Duration.ZERO : POLL_INTERVAL, () -> fetchNodesByRange.remove(partition.getRange()));
+                copied.isPresent() ? Duration.ZERO : POLL_INTERVAL,
+                () -> fetchNodesByRange.remove(partition.getRange()));
     }
 
     private void assemblePartitions() {

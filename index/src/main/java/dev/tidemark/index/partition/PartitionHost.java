@@ -1,7 +1,5 @@
 package dev.tidemark.index.partition;
 
-import dev.tidemark.index.store.DiskSpaceException;
-import dev.tidemark.index.store.ShardStorage.CommitFile;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
@@ -12,14 +10,16 @@ import dev.tidemark.index.partition.PartitionProtocol.PartitionReport;
 import dev.tidemark.index.partition.PartitionProtocol.PartitionRequest;
 import dev.tidemark.index.partition.PartitionProtocol.RunningBuild;
 import dev.tidemark.index.partition.RebuildView.SourceSnapshot;
-import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.IndexExecutors;
+import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.DiskPressure;
+import dev.tidemark.index.store.DiskSpaceException;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.PartitionTask;
 import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.ShardStorage.CommitFile;
 import dev.tidemark.transport.RoleContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,11 +61,7 @@ public final class PartitionHost {
     private DiskPressure pressure = DiskPressure.NONE;
 
     /** Lists the stored partitions, which blocks. */
-    public PartitionHost(
-            RoleContext context,
-            NodeStorage storage,
-            IndexMetrics metrics,
-            RebuildView view) {
+    public PartitionHost(RoleContext context, NodeStorage storage, IndexMetrics metrics, RebuildView view) {
         this.context = context;
         this.storage = storage;
         this.metrics = metrics;
@@ -134,8 +130,7 @@ public final class PartitionHost {
                     scope.reportFailure(cause);
                     finishDeletion.run();
                 })
-                .submitAction(
-                        getExecutors(shard).disk(), () -> storage.deletePartitions(shard), finishDeletion);
+                .submitAction(getExecutors(shard).disk(), () -> storage.deletePartitions(shard), finishDeletion);
         if (set == null) {
             deleteFiles.run();
         } else {
@@ -237,7 +232,7 @@ public final class PartitionHost {
                 storage.getMaxBuildCount(),
                 set.isCollecting(),
                 failure == null ? null : failure.rebuildError(),
-failure == null || hasProgress ? 0 : failure.lackingBytes());
+                failure == null || hasProgress ? 0 : failure.lackingBytes());
     }
 
     private static List<Partition> listPartitions(PartitionSet set, PartitionRequest request) {
@@ -256,7 +251,8 @@ failure == null || hasProgress ? 0 : failure.lackingBytes());
 
     private void startBuild(ShardId shard, PartitionSet set, HashRange range, SourceSnapshot source) {
         HeldTick held = source.held();
-        PartitionBuild build = new PartitionBuild(shard, range, held.getSeqNo(), source.description().estimateDocumentCount(range), loop.getNanoTime());
+        PartitionBuild build = new PartitionBuild(
+                shard, range, held.getSeqNo(), source.description().estimateDocumentCount(range), loop.getNanoTime());
         PartitionTask task = new PartitionTask(
                 held.snapshot(),
                 held.state(),
@@ -275,8 +271,7 @@ failure == null || hasProgress ? 0 : failure.lackingBytes());
         };
         set.getScope()
                 .createChild(cause -> handleBuildFailure(build, source.shard(), cause))
-                .submitTask(
-                        getExecutors(shard).bulk(), buildPartition, result -> finishBuild(build, set, result));
+                .submitTask(getExecutors(shard).bulk(), buildPartition, result -> finishBuild(build, set, result));
     }
 
     private void finishBuild(PartitionBuild build, PartitionSet set, Partition result) {
@@ -284,7 +279,7 @@ failure == null || hasProgress ? 0 : failure.lackingBytes());
         builds.remove(build);
         failures.remove(build.getShard());
         set.addPartition(new Partition(result.commit(), result.files(), elapsedMillis));
-        metrics.backfilledDocuments().increment(result.getDocumentCount());
+        metrics.backfilledDocuments().increment((double) result.getDocumentCount());
         LOG.info(
                 "Shard {} has built {} with {} documents in {} ms",
                 build.getShard(),

@@ -1,17 +1,17 @@
 package dev.tidemark.index.partition;
 
-import java.util.Collections;
-import java.util.Objects;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.partition.PartitionProtocol.BuildSource;
 import dev.tidemark.index.partition.PartitionProtocol.PartitionReport;
 import dev.tidemark.index.partition.PartitionProtocol.RunningBuild;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -94,7 +94,11 @@ final class PartitionPlanner {
                     .map(source -> source.estimateDocumentCount(build.range()))
                     .orElse(0.0);
             boolean slow = build.elapsedMillis() > MIN_REPEAT_DELAY_MILLIS + 2 * millisPerDocument * documentCount;
-            if (slow && builds.stream().filter(other -> other.range().overlaps(build.range())).count() == 1) {
+            if (slow
+                    && builds.stream()
+                                    .filter(other -> other.range().overlaps(build.range()))
+                                    .count()
+                            == 1) {
                 findBuilder(build.range())
                         .filter(node -> countBuilds(node) == 0)
                         .ifPresent(node -> addAssignment(node, build.range()));
@@ -125,7 +129,7 @@ final class PartitionPlanner {
         double documentCount = source.estimateDocumentCount(range);
         double shareDocumentCount = Math.max(MIN_DOCUMENT_COUNT, (double) source.documentCount() / shareCount);
         double partCount =
-                Math.max(Math.ceil(documentCount / maxDocumentCount), Math.round(documentCount / shareDocumentCount));
+                Math.max(Math.ceil(documentCount / maxDocumentCount), Math.rint(documentCount / shareDocumentCount));
         return Math.clamp((long) partCount, 1, range.getWidth());
     }
 
@@ -153,8 +157,9 @@ final class PartitionPlanner {
 
     private List<String> listSourceNodes(BuildSource source) {
         return reportsByNode.keySet().stream()
-                .filter(node ->
-                        getReport(node).sources().stream().map(BuildSource::range).anyMatch(source.range()::equals))
+                .filter(node -> getReport(node).sources().stream()
+                        .map(BuildSource::range)
+                        .anyMatch(source.range()::equals))
                 .sorted()
                 .toList();
     }

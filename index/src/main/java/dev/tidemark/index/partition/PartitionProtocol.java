@@ -48,8 +48,10 @@ public final class PartitionProtocol {
             int buildCount,
             int maxBuildCount,
             boolean collecting,
-            @Nullable String rebuildError, long lackingBytes) {
-        static final PartitionReport EMPTY = new PartitionReport(0, List.of(), List.of(), List.of(), 0, 0, false, null, 0);
+            @Nullable String rebuildError,
+            long lackingBytes) {
+        static final PartitionReport EMPTY =
+                new PartitionReport(0, List.of(), List.of(), List.of(), 0, 0, false, null, 0);
     }
 
     /** A partition that is being built from the snapshot at {@code seqNo}. */

@@ -77,7 +77,9 @@ final class ReportTable {
 
     Map<String, PartitionReport> listRecentReports() {
         long now = context.loop().getNanoTime();
-        entriesByNode.values().removeIf(entry -> now - entry.receivedNanos() > getTimeout().toNanos());
+        entriesByNode
+                .values()
+                .removeIf(entry -> now - entry.receivedNanos() > getTimeout().toNanos());
         Map<String, PartitionReport> reports = new LinkedHashMap<>();
         entriesByNode.forEach((node, entry) -> reports.put(node, entry.report()));
         return reports;

@@ -1,6 +1,5 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.client.SupersededLogClient;
@@ -12,7 +11,7 @@ import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.index.apply.ShardApplier;
 import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
-import dev.tidemark.index.backfill.ChunkSource;
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;

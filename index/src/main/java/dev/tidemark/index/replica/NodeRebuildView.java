@@ -48,8 +48,7 @@ record NodeRebuildView(ReplicaManager manager, PointHistory pointHistory) implem
         getRegion()
                 .mapSourceRanges(shard)
                 .forEach((sourceShard, range) -> findSourceTick(sourceShard, minimumSeqNo)
-                        .ifPresent(held ->
-                                sources.add(describeSource(range, held))));
+                        .ifPresent(held -> sources.add(describeSource(range, held))));
         return sources;
     }
 
@@ -61,7 +60,10 @@ record NodeRebuildView(ReplicaManager manager, PointHistory pointHistory) implem
                 .flatMap(entry -> findSourceTick(entry.getKey(), minimumSeqNo)
                         .flatMap(held -> manager.acquireTick(entry.getKey(), held.getSeqNo()))
                         .map(tick -> new SourceSnapshot(
-                                entry.getKey(), describeSource(entry.getValue(), tick.held()), tick.layout(), tick.held())));
+                                entry.getKey(),
+                                describeSource(entry.getValue(), tick.held()),
+                                tick.layout(),
+                                tick.held())));
     }
 
     private static BuildSource describeSource(HashRange range, HeldTick held) {

@@ -1,17 +1,8 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.partition.PartitionHost;
-import dev.tidemark.index.store.ShardStorage;
-import dev.tidemark.channel.backfill.BackfillChunk;
-import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.record.RecordCodec;
-import dev.tidemark.core.resources.WorkClass;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.copy.CommitCopy;
 import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
 import dev.tidemark.index.copy.CopyProtocol.CopyEndNotice;
@@ -19,14 +10,13 @@ import dev.tidemark.index.copy.CopyProtocol.CorruptCopyNotice;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
 import dev.tidemark.index.copy.CopyProtocol.FileChunk;
 import dev.tidemark.index.copy.CopyProtocol.FileChunkRequest;
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
-import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.transport.Endpoint;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Serves the other replicas of the region: the files of commits and of partitions. */
 final class PeerRequestHandler {
@@ -111,8 +101,7 @@ final class PeerRequestHandler {
                 response.complete(read.run());
             } catch (IOException | RuntimeException | InternalError e) {
                 loop.execute(() -> verifyFiles(shard));
-                response.completeExceptionally(
-                        ApiException.unavailable("cannot read shard " + shard + ": " + e));
+                response.completeExceptionally(ApiException.unavailable("cannot read shard " + shard + ": " + e));
             }
         });
         return response;

@@ -1,9 +1,5 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.apply.StreamPosition;
-import dev.tidemark.index.store.ShardState;
-import dev.tidemark.core.record.HashRange;
-import java.util.LinkedHashMap;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
@@ -13,8 +9,12 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.apply.StreamPosition;
+import dev.tidemark.index.store.ShardState;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -127,11 +127,13 @@ final class RegionSnapshot {
         Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
         findPartitionedGeneration(shard).ifPresent(target -> {
             Generation active = findLatestIndex(shard).orElseThrow().getActiveGeneration(node.region());
-            HashRange range = HashRange.ofShard(shard.shardNumber(), target.layout().shardCount());
+            HashRange range =
+                    HashRange.ofShard(shard.shardNumber(), target.layout().shardCount());
             int shardCount = active.layout().shardCount();
             int lastNumber = HashRange.findShard(range.end() - 1, shardCount);
             for (int number = HashRange.findShard(range.start(), shardCount); number <= lastNumber; number++) {
-                ranges.put(new ShardId(shard.indexId(), active.number(), number), HashRange.ofShard(number, shardCount));
+                ranges.put(
+                        new ShardId(shard.indexId(), active.number(), number), HashRange.ofShard(number, shardCount));
             }
         });
         return ranges;
@@ -272,7 +274,9 @@ final class RegionSnapshot {
                 }
             }
         }
-        return !isServed(shard) && findPartitionedGeneration(shard).isEmpty() && !builtShards.containsAll(buildingShards);
+        return !isServed(shard)
+                && findPartitionedGeneration(shard).isEmpty()
+                && !builtShards.containsAll(buildingShards);
     }
 
     boolean isPointHeldByPeer(ShardId shard) {

@@ -1,6 +1,5 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
@@ -10,6 +9,7 @@ import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.HeldTicks;
 import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
@@ -238,8 +238,7 @@ final class Replica {
 
     private void openCommits(List<Commit> commits) {
         RegionSnapshot region = host.getRegion();
-        if (commits.stream()
-                .anyMatch(commit -> region.conflictsWith(shard, commit.state()))) {
+        if (commits.stream().anyMatch(commit -> region.conflictsWith(shard, commit.state()))) {
             LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
             commits.forEach(commitManager::addCommit);
             commitManager.retireCommits(_ -> true);

@@ -1,6 +1,5 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
@@ -10,6 +9,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.partition.PartitionHost;
 import dev.tidemark.index.replica.ReplicaSlot.Discarded;
 import dev.tidemark.index.replica.ReplicaSlot.Evicted;
 import dev.tidemark.index.replica.ReplicaSlot.Obsolete;
@@ -97,10 +97,7 @@ public final class ReplicaManager {
         backfillWindowSize = services.context().settings().get(IndexSettings.BACKFILL_WINDOW_CHUNKS);
         storedShards.forEach(shard -> slots.put(shard, new ReplicaSlot(loop.getNanoTime())));
         partitionHost = new PartitionHost(
-                services.context(),
-                services.storage(),
-                services.metrics(),
-                new NodeRebuildView(this, pointHistory));
+                services.context(), services.storage(), services.metrics(), new NodeRebuildView(this, pointHistory));
         new PeerRequestHandler(services, this, partitionHost).registerHandlers();
         CompletableFuture<Void> constructed = new CompletableFuture<>();
         link = linkFactory.apply(view -> {
@@ -187,8 +184,9 @@ public final class ReplicaManager {
                         () -> {
                             scope.close(() -> {});
                             slots.forEach(this::closeReplica);
-                            return CompletableFuture.allOf(Stream.concat(slots.values().stream()
-                                    .map(ReplicaSlot::awaitRelease), Stream.of(partitionHost.closeHost()))
+                            return CompletableFuture.allOf(Stream.concat(
+                                            slots.values().stream().map(ReplicaSlot::awaitRelease),
+                                            Stream.of(partitionHost.closeHost()))
                                     .toArray(CompletableFuture<?>[]::new));
                         },
                         loop)
@@ -238,8 +236,9 @@ public final class ReplicaManager {
         pointHistory.observePoint(current.getPointSeqNo());
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new ReplicaSlot(now)));
-        Set<ShardId> backgroundShards =
-                Stream.concat(slots.keySet().stream(), partitionHost.listShards().stream()).filter(current::isBackground).collect(Collectors.toSet());
+        Set<ShardId> backgroundShards = Stream.concat(slots.keySet().stream(), partitionHost.listShards().stream())
+                .filter(current::isBackground)
+                .collect(Collectors.toSet());
         services.getResources().getScheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget =
                 new RestoreBudget(openReplicas.values(), backfillWindowSize, diskPolicy.measurePressure());
@@ -410,9 +409,7 @@ public final class ReplicaManager {
             slot.markClosed();
         });
         partitionsDeleted.thenRun(() -> deletionScope.submitAction(
-                services.getExecutors(shard).disk(),
-                () -> services.storage().deleteShard(shard),
-                () -> {
+                services.getExecutors(shard).disk(), () -> services.storage().deleteShard(shard), () -> {
                     slots.remove(shard);
                     if (slot.getTarget() instanceof Discarded(CompletableFuture<Void> deleted)) {
                         deleted.complete(null);

@@ -1,15 +1,14 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.partition.PartitionCollector;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
-import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.ShardApplier;
 import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.copy.CommitCopy;
+import dev.tidemark.index.partition.PartitionCollector;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;
 import dev.tidemark.index.store.Commit;
@@ -305,8 +304,7 @@ final class ShardRecovery implements ShardApplier.Owner {
         return switch (phase) {
             case Waiting _ -> headSeqNo;
             case Copying(CommitCopy copy) -> copy.findReplaySeqNo().orElse(headSeqNo);
-            case Collecting(PartitionCollector collector) ->
-                collector.findOldestSeqNo(getPointSeqNo());
+            case Collecting(PartitionCollector collector) -> collector.findOldestSeqNo(getPointSeqNo());
             case Streaming(ShardApplier applier) when applier.isPaused() -> headSeqNo;
             case Opening _, Streaming _ ->
                 findPosition()

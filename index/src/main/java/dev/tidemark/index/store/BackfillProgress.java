@@ -2,11 +2,11 @@ package dev.tidemark.index.store;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.core.catalog.History;
-import java.util.LongSummaryStatistics;
-import java.util.Objects;
 import dev.tidemark.core.record.HashRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
 
 /**
  * The durable state of a backfill. The hashes before the cursor are exact at the shard's applied position.
@@ -44,7 +44,8 @@ public record BackfillProgress(
 
     /** Returns the progress of a commit that consists of partitions, and replays from the oldest one. */
     public static BackfillProgress createForPartitions(List<RangeMark> marks, long documentCount) {
-        LongSummaryStatistics seqNos = marks.stream().mapToLong(RangeMark::getSeqNo).summaryStatistics();
+        LongSummaryStatistics seqNos =
+                marks.stream().mapToLong(RangeMark::getSeqNo).summaryStatistics();
         return new BackfillProgress(List.of(), seqNos.getMin(), seqNos.getMax(), false, documentCount, marks);
     }
 
@@ -93,6 +94,6 @@ public record BackfillProgress(
                 Math.max(highestMark, mark),
                 needsTombstones,
                 documentsDone + documentCount,
-rangeMarks);
+                rangeMarks);
     }
 }

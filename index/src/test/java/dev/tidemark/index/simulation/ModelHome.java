@@ -1,11 +1,11 @@
 package dev.tidemark.index.simulation;
 
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ChangePositions;
+import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -192,7 +192,8 @@ final class ModelHome {
                 highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0, Map.of());
         IndexMetadata index =
                 new IndexMetadata(INDEX_ID, "listings", generations, activeGenerations, rebuild).withChanges(changes);
-        Catalog catalog = Catalog.create(++seqNo, history, topology, List.of(index), Settings.DEFAULTS).withClusterVersion(clusterVersion);
+        Catalog catalog = Catalog.create(++seqNo, history, topology, List.of(index), Settings.DEFAULTS)
+                .withClusterVersion(clusterVersion);
         catalogs.put(seqNo, catalog);
         appendBatch(List.of(new CatalogRecord(catalog), createTick()));
     }

@@ -2,7 +2,6 @@ package dev.tidemark.index.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.Generation;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A local rebuild from the partitions of the nodes a and b, which hold the old shard. The region checks every reported tick. */
@@ -111,7 +111,8 @@ class PartitionRebuildTest extends RecoveryFixture {
         region.stalledNodes.clear();
         awaitCompletion("c");
 
-        assertThat(lostCount + countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(countDocuments());
+        assertThat(lostCount + countBuiltDocuments("a") + countBuiltDocuments("b"))
+                .isEqualTo(countDocuments());
     }
 
     @Test
@@ -200,7 +201,8 @@ class PartitionRebuildTest extends RecoveryFixture {
         region.awaitCondition("progress", () -> getStatus("c").documentsDone() > 0);
         region.home.setRebuildPaused(true);
         region.simulation.runFor(Duration.ofSeconds(3));
-        List<Long> counts = SimulatedRegion.NODES.stream().map(this::countBuiltDocuments).toList();
+        List<Long> counts =
+                SimulatedRegion.NODES.stream().map(this::countBuiltDocuments).toList();
         region.simulation.runFor(Duration.ofSeconds(35));
         assertThat(SimulatedRegion.NODES).map(this::countBuiltDocuments).isEqualTo(counts);
         assertThat(getStatus("c").exactFromSeqNo()).isZero();

@@ -1,9 +1,9 @@
 package dev.tidemark.protocol.home;
 
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Units;
@@ -26,7 +26,12 @@ import tools.jackson.databind.node.ObjectNode;
  * @param ignoresDiskSpace whether the rebuild begins even if a node seems to lack the space for it
  */
 public record RebuildOptions(
-        Generation.Source source, boolean manualCutover, List<String> confirmedFields, Duration keepPrevious, List<String> regions, boolean ignoresDiskSpace) {
+        Generation.Source source,
+        boolean manualCutover,
+        List<String> confirmedFields,
+        Duration keepPrevious,
+        List<String> regions,
+        boolean ignoresDiskSpace) {
     public static final String CONFIRMED_FIELDS_KEY = "confirm_field_changes";
     public static final String IGNORE_DISK_SPACE_KEY = "ignore_disk_space";
     public static final String REGIONS_KEY = "regions";
@@ -57,7 +62,12 @@ public record RebuildOptions(
         }
         body.remove(List.of("keep_previous", REGIONS_KEY, IGNORE_DISK_SPACE_KEY));
         return new RebuildOptions(
-                fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields, keepPrevious, regions, ignoresDiskSpace);
+                fromHome ? Generation.Source.HOME : Generation.Source.LOCAL,
+                manual,
+                confirmedFields,
+                keepPrevious,
+                regions,
+                ignoresDiskSpace);
     }
 
     /** Throws status 400 until every node can pause a rebuild. */

@@ -1,11 +1,11 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.index.store.PartitionTask;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.index.copy.CopyProtocol.FileChunk;
 import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.PartitionTask;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;

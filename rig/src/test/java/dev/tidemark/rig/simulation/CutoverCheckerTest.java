@@ -152,7 +152,8 @@ class CutoverCheckerTest {
     private Tick commitActiveGeneration(int number, int publicNumber, IndexMetadata... otherIndexes) {
         long seqNo = history.getState().tick().seqNo() + 1;
         Generation generation = new Generation(
-                number, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of()).withPublicNumber(publicNumber);
+                        number, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of())
+                .withPublicNumber(publicNumber);
         IndexMetadata index = new IndexMetadata(1, "listings", List.of(generation), Map.of("eu", number), null);
         List<IndexMetadata> indexes =
                 Stream.concat(Stream.of(index), Stream.of(otherIndexes)).toList();
