@@ -1,0 +1,57 @@
+# A local rebuild from partitions
+
+2027-01-10. **Decision:** every node of the serving generation builds hash ranges of the new shards from one of its own snapshots, in
+one pass. Each new replica fetches these *partitions* once, joins them by hard links, and replays the log. The partitions need no common tick.
+[The rules](internals/rebuilds.md#partitions) have the timeouts.
+
+## The problem
+On 12 index nodes with 20 million listings, at 22,000 searches/s and 30,000 writes/s, a rebuild from 3 to 6 shards took 481 s. The idle cores allow about 40.
+
+| evidence | cause |
+| --- | --- |
+| Six nodes indexed for 365 s, and six built nothing. | One replica ran each shard's backfill. |
+| Copies fetched 170 GB for 48, and one disk filled. | They prefetched every intermediate commit, whose segments merges then replaced. |
+| After the cutover, 43% of the searches were refused for 95 s. | Two shards had switched with about 2,000 files each. |
+
+## Which tick to pin
+The first design had every old replica commit and keep the tick at which the generation begins. It was dropped before it was built.
+
+| | one tick for the region | each partition's own tick |
+| --- | --- | --- |
+| Agreement | No replica may skip the tick. One that restarts or is copied lacks it, and a shard without it needs a second round of agreement. | None. Any current snapshot will do. |
+| Files that merges have replaced | Kept until the last partition is built | Kept for one build, and only on its node |
+| Replay | Every write since the start | Each range's writes since its own build began |
+| The assembled commit | An ordinary exact one | Exact only after the newest partition's tick, so it stores each range's position (`RangeMark`) |
+
+The last row is the whole cost: a filter of 25 lines in the replay, and one check that Spin found necessary. If home loses the end of its history between the oldest
+and the newest partition, the commit's own position does not show it. So each mark has its epoch, which the replica compares with the region's history and with the replayed one.
+
+A build reads an open snapshot, not a commit. It thus starts without waiting for the next commit, and does not index the buffered documents again.
+
+## Who assigns
+| option | verdict |
+| --- | --- |
+| A fixed list of partitions in the catalog, which builders rank by a hash | Home does not know the sizes or the cores. Builders would have to learn from each other what is built, and from the replicas what is still needed. |
+| Every replica asks the same builder, chosen by a hash | Their views differ after a failure, so each repeats other work. |
+| **The first collecting replica of each shard assigns whatever range is missing** | It needs one request and no state: a successor reads the same reports. Any disjoint ranges will do, so two assigners cost only duplicate work. |
+
+The request also is the lease. A builder deletes what no replica has lacked for 30 s, and cancels such a build, which ends the slower of two repeats.
+
+Two corrections came from reading the planner against 3 to 6 shards on 12 nodes:
+- The assigners of two new shards see the same idle nodes at the same moment, and would both take the first two of four. Ties now go by the range's position in the old shard.
+- Nodes learn of the rebuild some 100 ms apart, and the first would have got all of the work. The assigner waits up to 2 s for the others.
+
+Each segment costs a search 15 to 20 µs, so an old shard is divided only into as many partitions as keep its nodes busy, with four threads each.
+
+## The model
+`models/partitions.pml` holds with three records and two faults (13.7 million states), and with two replicas. It fails without any one of its eight rules.
+Its first version gave each builder a position of its own, and did not end within 200 s. A builder that pins any position covers more, in 311,000 states.
+
+## What stays
+A rebuild from home, and a catch-up after a gap, still run on one replica, whose peers prefetch its commits and take over. Without that, a lost node would cost hours of WAN transfer.
+A cluster with a node of 0.5.0 rebuilds from home, because the scan of a replica for another node's backfill is gone.
+
+## Disk space
+The leader refuses a start by the size of the old shards, which is only an estimate: a rebuild that drops fields may be the way to free a disk. So `ignore_disk_space` overrides it.
+It counts only the new replicas. With the partitions that a node builds for others, 12 nodes and four copies need up to 1.35 times as much (calculated), but those
+are deleted once they are fetched. A node checks each build and fetch before it begins, and waits instead of filling the disk.
