@@ -3,9 +3,7 @@ package dev.tidemark.home;
 import dev.tidemark.channel.DiskProbe;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.channel.source.HomeChannel;
-import dev.tidemark.core.catalog.ClusterVersion;
 import dev.tidemark.core.catalog.EpochCause;
-import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.core.settings.HomeSettings;
@@ -23,6 +21,7 @@ import dev.tidemark.home.store.PrefetchingReader;
 import dev.tidemark.home.store.RocksLibrary;
 import dev.tidemark.home.store.StoreScrubber;
 import dev.tidemark.home.verify.HomeVerifyService;
+import dev.tidemark.home.write.DocumentLengthLimits;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.nio.file.Path;
@@ -45,7 +44,7 @@ public final class HomeRole implements AutoCloseable {
     public static final String RAFT_DIRECTORY = "raft";
 
     private static final Logger LOG = LoggerFactory.getLogger(HomeRole.class);
-    private static final long MAX_DOCUMENT_BYTES_LIMIT = ReplicatedLog.MAX_PAYLOAD_BYTES - (1 << 20);
+
     private static final long MIN_STORE_MEMORY_BYTES = 32 << 20;
     private static final Duration CHANNEL_SYNC_TIMEOUT = Duration.ofSeconds(10);
 
@@ -109,9 +108,10 @@ public final class HomeRole implements AutoCloseable {
     /** Opens the node's state in {@code directory} and joins the group, without waiting for its other members. */
     public static HomeRole start(RoleContext context, Path directory) {
         long maxDocumentBytes = context.settings().get(CoreSettings.MAX_DOCUMENT_BYTES);
-        if (maxDocumentBytes > MAX_DOCUMENT_BYTES_LIMIT) {
-            throw new IllegalArgumentException("setting [" + CoreSettings.MAX_DOCUMENT_BYTES.key()
-                    + "]: expected at most " + MAX_DOCUMENT_BYTES_LIMIT + " bytes, got " + maxDocumentBytes);
+        if (maxDocumentBytes > DocumentLengthLimits.MAX_ENTRY_SOURCE_BYTES) {
+            throw new IllegalArgumentException(
+                    "setting [" + CoreSettings.MAX_DOCUMENT_BYTES.key() + "]: expected at most "
+                            + DocumentLengthLimits.MAX_ENTRY_SOURCE_BYTES + " bytes, got " + maxDocumentBytes);
         }
         RocksLibrary.loadLibrary(directory.resolve("native"));
         HomeRole role = new HomeRole(context, directory, GeneratedRows.loadRows(context.settings()));
@@ -194,9 +194,7 @@ public final class HomeRole implements AutoCloseable {
                     new LeaderTerm(
                             log.join(),
                             term,
-                            mayFollowRollback && !applied.catalog().supports(ClusterVersion.V0_4)
-                                    ? LegacyEpochs.createRollbackEpochId(random.nextLong())
-                                    : random.nextLong(),
+                            random.nextLong(),
                             mayFollowRollback ? EpochCause.POSSIBLE_ROLLBACK : EpochCause.ELECTION,
                             context.settings(),
                             sequencerLoop,

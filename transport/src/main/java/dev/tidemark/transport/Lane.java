@@ -10,7 +10,7 @@ public enum Lane {
     LIVE,
     /** Backfill chunks and file copies. Striped over several connections between regions. */
     BULK,
-    /** Erasure-coded channel batches on a lossy link. Striped over so many connections that a lost packet delays few messages. Release 0.3.0 refuses it. */
+    /** Erasure-coded channel batches on a lossy link. Striped over so many connections that a lost packet delays few messages. */
     CODED;
 
     /** See journal/packet-loss.md. */

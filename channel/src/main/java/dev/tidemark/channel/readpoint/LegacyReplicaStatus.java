@@ -11,11 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The wire form of a {@link ReplicaStatus}: the array of 0.3.0, which encodes a phase as a state and sentinel values. Once no
- * supported upgrade starts from 0.3.0, delete this class and the two methods of {@link ReplicaStatus} that name it.
+ * The wire form of a {@link ReplicaStatus}: the array of 0.3.0, which encodes a phase as a state and sentinel values. Release
+ * 0.5.0 still sends it. One release after a successor exists, delete this class and the two methods of {@link ReplicaStatus} that name it.
  *
  * @param documentsDone at least 1 in {@link Phase#BACKFILLING_GAP}
- * @param extension null if the sentinel values determine the phase. A node of 0.3.0 ignores it, and does not forward it.
+ * @param extension null if the sentinel values determine the phase.
  */
 @JsonFormat(shape = Shape.ARRAY)
 record LegacyReplicaStatus(

@@ -15,7 +15,7 @@ public record ReadinessProbe(long requiredSeqNo) implements Request<ReadinessPro
     /**
      * The answer to a {@link ReadinessProbe}.
      *
-     * @param diskFailed whether the role's disk fails, hangs or is full; false from release 0.4.0 and earlier
+     * @param diskFailed whether the role's disk fails, hangs or is full
      * @param copiesRetainedLog whether a log node still copies its peers' earlier segments; likewise. A relay tells that to its peers.
      */
     public record Readiness(boolean recovered, boolean diskFailed, boolean copiesRetainedLog) {

@@ -17,7 +17,7 @@ public final class RegionProtocol {
      * @param processId random; with {@code sequence} it identifies a report that a newer one has overtaken
      * @param connected whether the node has recently had a reply from the receiving relay, can receive records, and has a
      *     disk that responds
-     * @param searchDelayMicros the mean queueing delay of its recent reads; 0 from release 0.3.0
+     * @param searchDelayMicros the mean queueing delay of its recent reads
      * @param diskUsage null from release 0.3.0
      */
     record ReplicaReport(
@@ -35,7 +35,7 @@ public final class RegionProtocol {
         }
     }
 
-    /** See {@link GatewayWitness}. A relay of release 0.4.0 drops it. */
+    /** See {@link GatewayWitness}. */
     record GatewayReport(ServedPosition served) implements Message {}
 
     record RegionPosition(Tick point, Tick latestTick) {}

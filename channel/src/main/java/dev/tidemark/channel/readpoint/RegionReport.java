@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sent to the leader by every voting relay, several times a second. It drives flow control and cutovers.
  *
- * @param searchDelayMicros the mean queueing delay of searches on the live index nodes; 0 from release 0.3.0
+ * @param searchDelayMicros the mean queueing delay of searches on the live index nodes
  * @param downNodes the unavailable nodes of {@code status}, except those that are only recovering
  * @param diskUsages by index node
- * @param storedTopologySeqNo the position of the catalog whose topology the relay has synced; 0 from release 0.3.0
+ * @param storedTopologySeqNo the position of the catalog whose topology the relay has synced
  * @param heldPositions the end of the relay's log, and the highest positions that it knows its region to have served; null from release 0.4.0
- * @param pointRecovered whether the relay's register has reached its bound after the last start; false from release 0.4.0
- * @param lacksGatewayReports whether the relay knows no point outside a write hold, and an active gateway has not reported; false from release 0.4.0
+ * @param pointRecovered whether the relay's register has reached its bound after the last start
+ * @param lacksGatewayReports whether the relay knows no point outside a write hold, and an active gateway has not reported
  */
 public record RegionReport(
         RegionStatus status,

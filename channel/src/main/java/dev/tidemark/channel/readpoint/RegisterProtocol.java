@@ -15,7 +15,7 @@ public final class RegisterProtocol {
     /**
      * A tick that the sending relay has synced, and that the replicas can serve according to its reports.
      *
-     * @param epochId the epoch of {@code tick}, which identifies its history; 0 from release 0.3.0
+     * @param epochId the epoch of {@code tick}, which identifies its history
      */
     public record PointProposal(Tick tick, long epochId) implements Message {}
 

@@ -1,6 +1,5 @@
 package dev.tidemark.channel.stream;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.SeqNoRange;
 import dev.tidemark.channel.log.StartPoint;
@@ -36,13 +35,7 @@ public final class StreamMessages {
             long afterSeqNo,
             History history,
             @Nullable ShardFilter filter,
-            long creditBytes) implements ChannelMessage {
-        /** A publisher of release 0.3.0 fragments no batch without this property. */
-        @JsonProperty
-        boolean acceptsFragments() {
-            return true;
-        }
-    }
+            long creditBytes) implements ChannelMessage {}
 
     /**
      * One batch, or a fragment of its payload. The frames of a subscription are numbered from 0, and their batches are
@@ -72,7 +65,7 @@ public final class StreamMessages {
      * @param receivedBytes the credit bytes of all distinct frames that have arrived
      * @param creditBytes the publisher may start a frame while it has sent less than this in total
      * @param echoNanos the newest {@code sentNanos} that has arrived
-     * @param lateMessageCount the messages that arrived as late as after a lost packet. Release 0.3.0 omits it, and so gets no {@link BlockSymbol}.
+     * @param lateMessageCount the messages that arrived as late as after a lost packet.
      * @param echoQueueNanos the queueing delay of the message of {@code echoNanos}
      */
     public record Credit(

@@ -14,10 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param path the relays between the source and the log node, nearest first
  * @param roundTripNanos the sum of the round trips along {@code path}
  * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
- * @param registerEmpty always true, so that a relay of release 0.3.0 does not assume that the source's disk is current
- * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor} and {@link SendRateMonitor}; release 0.3.0 omits it
+ * @param slowPeers the members of the source's group that it finds slow, as in {@link PeerMonitor} and {@link SendRateMonitor}
  * @param logRegion the region of the log node, if known
- * @param copiesRetainedLog as {@link RetainedLogCopy#isCopying} of a relay; release 0.4.0 omits it
+ * @param copiesRetainedLog as {@link RetainedLogCopy#isCopying} of a relay
  */
 public record Upstream(
         boolean connected,
@@ -27,7 +26,6 @@ public record Upstream(
         List<String> path,
         long roundTripNanos,
         long reachableSeqNo,
-        boolean registerEmpty,
         List<String> slowPeers,
         @Nullable String logRegion,
         boolean copiesRetainedLog) {
@@ -64,7 +62,6 @@ public record Upstream(
                 path,
                 roundTripNanos,
                 reachableSeqNo,
-                true,
                 List.of(),
                 null,
                 false);
@@ -79,7 +76,6 @@ public record Upstream(
                 path,
                 roundTripNanos,
                 reachableSeqNo,
-                registerEmpty,
                 peers,
                 logRegion,
                 copiesRetainedLog);
@@ -94,7 +90,6 @@ public record Upstream(
                 path,
                 roundTripNanos,
                 reachableSeqNo,
-                registerEmpty,
                 slowPeers,
                 region,
                 copiesRetainedLog);
@@ -109,7 +104,6 @@ public record Upstream(
                 path,
                 roundTripNanos,
                 reachableSeqNo,
-                registerEmpty,
                 slowPeers,
                 logRegion,
                 copying);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyMismatch whether the parent's history conflicts with this relay's
  * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
  * @param syncedSeqNo the end of the received prefix that is durable, which the read point waits for
- * @param copyingRelays the voting relays, and in a region's status also its log nodes, that still copy the retained log from a peer; release 0.4.0 omits it
+ * @param copyingRelays the voting relays, and in a region's status also its log nodes, that still copy the retained log from a peer
  * @param removedNodes the revoked names in the relay's last catalog; in a region's status, only during a mismatch, and during a re-seed those at the read point
  */
 public record LinkStatus(

@@ -3,7 +3,7 @@ package dev.tidemark.gateway.tasks;
 import dev.tidemark.transport.Request;
 import java.util.List;
 
-/** Asks a gateway for its searches, and may cancel one. Idempotent. A gateway of release 0.3.0 rejects it. */
+/** Asks a gateway for its searches, and may cancel one. Idempotent. */
 public record TaskRequest(Operation operation, long taskId) implements Request<TaskRequest.SearchList> {
     /** Only {@code CANCEL} reads {@code taskId}. */
     public enum Operation {

@@ -200,7 +200,7 @@ public final class LeadershipPolicy {
                         Action.DRAIN_AND_TRANSFER, successors, successors + " of the home region can lead"));
     }
 
-    /** A node that is recovering, or of release 0.3.0, reports no delays. */
+    /** A node that is recovering reports no delays. */
     private Map<String, DelayReport> collectCandidateReports(Observation observation) {
         MemberStatusResponse own = observation.responsesByNode().get(node);
         Map<String, DelayReport> reportsByNode = new HashMap<>();

@@ -1,7 +1,6 @@
 package dev.tidemark.protocol.home;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +23,5 @@ public record WriteResponse(
 
     public WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {
         this(results, timestamp, false);
-    }
-
-    /** A gateway of release 0.3.0 sends neither a {@link CatalogChangeRequest} nor {@code if_max_seq_no} without this property. */
-    @JsonProperty
-    boolean ordersCatalogChanges() {
-        return true;
     }
 }

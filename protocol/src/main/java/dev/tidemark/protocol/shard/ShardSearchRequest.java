@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis the value of {@code now} in date math, the same on all nodes
  * @param exhaustive false lets the node omit hits, their contents, counts and buckets that the merged response is unlikely to
  *     need. The gateway detects when it does need them, and fetches the hits, or repeats the search with true.
- * @param pendingMappingFilter see {@link SourceFilter}; a node of release 0.3.0 ignores it
- * @param allowsLargeHistogramKeys false while a gateway may run release 0.3.0, which misreads the key of a bucket 2^62 intervals from the offset
+ * @param pendingMappingFilter see {@link SourceFilter}
+ * @param allowsLargeHistogramKeys always true; an index node of release 0.5.0 otherwise refuses a bucket 2^62 intervals from the offset
  * @param acceptsTruncatedHits false from a gateway of release 0.5.0, which ignores {@link ShardSearchResponse#hitsTruncated}
  * @param fetch if present, the node returns only these hits of its earlier response, and does not search again
  */

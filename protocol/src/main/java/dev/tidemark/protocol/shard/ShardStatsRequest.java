@@ -5,9 +5,9 @@ import dev.tidemark.transport.Request;
 import java.util.List;
 
 /**
- * Asks an index node for the sizes of its replicas of {@code shards}, at their newest ticks. Idempotent. A node of release 0.3.0 rejects it.
+ * Asks an index node for the sizes of its replicas of {@code shards}, at their newest ticks. Idempotent.
  *
- * @param pointSeqNo the position of the gateway's read point; 0 from release 0.4.0
+ * @param pointSeqNo the position of the gateway's read point
  */
 public record ShardStatsRequest(List<ShardId> shards, long pointSeqNo) implements Request<ShardStatsRequest.StatsList> {
     /**
