@@ -20,7 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Answers backfill requests from this node's store, leader or not, on at most half of the cores. Thread-safe. */
+/** Answers backfill requests from this node's store, leader or not, on half of the cores, or on all for generated rows. Thread-safe. */
 final class BackfillService implements AutoCloseable {
     private static final int MAX_QUEUED_REQUEST_COUNT = 256;
 
@@ -37,7 +37,7 @@ final class BackfillService implements AutoCloseable {
     BackfillService(RoleContext context, DocumentStore store) {
         this.store = store;
         loop = context.loop();
-        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / (store.hasGeneratedRows() ? 1 : 2));
         ThreadFactory threads =
                 Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
         ThreadFactory bulkThreads = ThreadPriority.createBulkFactory(threads);
@@ -55,23 +55,24 @@ final class BackfillService implements AutoCloseable {
                 .onRequest(
                         BackfillRequest.class,
                         Runnable::run,
-                        (_, request) -> submitRequest(request, MAX_MARK_POLL_COUNT));
+                        (sender, request) -> submitRequest(request, context.getTopology().areInSameRegion(sender.node(), context.node().name()), MAX_MARK_POLL_COUNT));
     }
 
-    private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request, int remainingPollCount) {
+    private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request, boolean sameRegion, int remainingPollCount) {
         if (store.getState().seqNo() < request.minimumMark() && remainingPollCount > 0) {
             return loop.createDelay(MARK_POLL_INTERVAL)
-                    .thenCompose(_ -> submitRequest(request, remainingPollCount - 1));
+                    .thenCompose(_ -> submitRequest(request, sameRegion, remainingPollCount - 1));
         }
         try {
-            return CompletableFuture.supplyAsync(() -> readChunk(request), executor);
+            return CompletableFuture.supplyAsync(() -> readChunk(request, sameRegion), executor);
         } catch (RejectedExecutionException _) {
             return CompletableFuture.failedFuture(
                     ApiException.rejected(MAX_QUEUED_REQUEST_COUNT + " backfill requests are queued on this log node"));
         }
     }
 
-    private BackfillChunk readChunk(BackfillRequest request) {
+    /** Within a region, half of the compression's CPU time is worth 7% more bytes; see journal/generated-store.md. */
+    private BackfillChunk readChunk(BackfillRequest request, boolean sameRegion) {
         if (request.range().getWidth() == 0) {
             throw ApiException.illegalArgument("the hash range of a backfill request is empty: " + request.range());
         }
@@ -87,7 +88,7 @@ final class BackfillService implements AutoCloseable {
                 scan.range(),
                 scan.state().seqNo(),
                 scan.state().catalog().history(),
-                RecordCodec.encodeRecords(scan.records(), true));
+                sameRegion ? RecordCodec.compressRecordsFast(scan.records()) : RecordCodec.encodeRecords(scan.records(), true));
     }
 
     /** Does not interrupt a running scan; the store's closing waits for it. */

@@ -119,6 +119,10 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         return durablePosition;
     }
 
+    public boolean hasGeneratedRows() {
+        return generatedRows != null;
+    }
+
     public boolean isUsable() {
         return !corrupt.get() && ioError == null;
     }

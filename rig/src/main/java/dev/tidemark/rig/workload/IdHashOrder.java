@@ -1,63 +1,137 @@
 package dev.tidemark.rig.workload;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import dev.tidemark.core.record.HashRange;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.NoSuchElementException;
 
-/** The decimal ids below a count, grouped by the high bits of their hashes, in 4 bytes of native memory each. Immutable. */
+/** The decimal ids below a count in the store's order, by hash and then as text, in 4 bytes of native memory each. Thread-safe. */
 final class IdHashOrder {
-    /** A scan sorts each bucket that it touches, and a chunk of a backfill has about 600 listings. */
-    private static final int IDS_PER_BUCKET = 128;
+    /** Few enough that the distribution writes to pages that the processor has cached. */
+    private static final int BUCKET_COUNT = 1_024;
 
-    private record HashedId(long hash, String id) {}
+    private static final int TASK_COUNT = 64;
 
-    private final int bucketCount;
-    private final int[] bucketOffsets;
-    private final MemorySegment ids;
+    /** The ids of one hash range, which the first scan sorts. */
+    private static final class Bucket {
+        private final MemorySegment ids;
+        private boolean sorted;
+
+        Bucket(MemorySegment ids) {
+            this.ids = ids;
+        }
+
+        int getIdCount() {
+            return (int) (ids.byteSize() / JAVA_INT.byteSize());
+        }
+
+        int getId(int offset) {
+            return ids.getAtIndex(JAVA_INT, offset);
+        }
+
+        synchronized void sortIds() {
+            if (sorted) {
+                return;
+            }
+            long[] keys = Arrays.stream(ids.toArray(JAVA_INT))
+                    .mapToLong(id -> hashId(id) << (Integer.SIZE - 1) | id)
+                    .sorted()
+                    .toArray();
+            for (int start = 0, end = 1; start < keys.length; start = end++) {
+                while (end < keys.length && (keys[end] ^ keys[start]) <= Integer.MAX_VALUE) {
+                    end++;
+                }
+                if (end - start == 1) {
+                    ids.setAtIndex(JAVA_INT, start, (int) (keys[start] & Integer.MAX_VALUE));
+                    continue;
+                }
+                int[] collidingIds = Arrays.stream(keys, start, end)
+                        .mapToObj(key -> (int) (key & Integer.MAX_VALUE))
+                        .sorted(Comparator.comparing(String::valueOf))
+                        .mapToInt(Integer::intValue)
+                        .toArray();
+                MemorySegment.copy(collidingIds, 0, ids, JAVA_INT, start * JAVA_INT.byteSize(), collidingIds.length);
+            }
+            sorted = true;
+        }
+
+        /** Returns the number of ids whose hash is below {@code hash}. */
+        int findOffset(long hash) {
+            return BinarySearch.countLeading(
+                    getIdCount(), offset -> hashId(getId(offset)) < hash);
+        }
+    }
+
+    private final Bucket[] buckets = new Bucket[BUCKET_COUNT];
 
     /** Uses all cores. The memory lasts as long as the process, because an automatic arena is limited to the heap's size. */
     IdHashOrder(int idCount) {
-        bucketCount = Math.ceilDiv(idCount, IDS_PER_BUCKET);
-        bucketOffsets = new int[bucketCount + 1];
-        ids = Arena.global().allocate(ValueLayout.JAVA_INT, idCount);
-        AtomicIntegerArray counts = new AtomicIntegerArray(bucketCount);
-        IntStream.range(0, idCount).parallel().forEach(id -> counts.incrementAndGet(findBucket(id)));
-        for (int bucket = 0; bucket < bucketCount; bucket++) {
-            bucketOffsets[bucket + 1] = bucketOffsets[bucket] + counts.get(bucket);
-        }
-        AtomicIntegerArray nextOffsets = new AtomicIntegerArray(bucketOffsets);
-        IntStream.range(0, idCount)
+        MemorySegment ids = Arena.global().allocate(JAVA_INT, idCount);
+        int[][] offsetsByTask = new int[TASK_COUNT][BUCKET_COUNT];
+        IntStream.range(0, TASK_COUNT)
                 .parallel()
-                .forEach(id -> ids.setAtIndex(ValueLayout.JAVA_INT, nextOffsets.getAndIncrement(findBucket(id)), id));
+                .forEach(task -> visitIds(task, idCount, id -> offsetsByTask[task][findBucket(id)]++));
+        int offset = 0;
+        for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+            int startOffset = offset;
+            for (int[] offsets : offsetsByTask) {
+                offset += offsets[bucket];
+                offsets[bucket] = offset - offsets[bucket];
+            }
+            buckets[bucket] = new Bucket(
+                    ids.asSlice(startOffset * JAVA_INT.byteSize(), (offset - startOffset) * JAVA_INT.byteSize()));
+        }
+        IntStream.range(0, TASK_COUNT)
+                .parallel()
+                .forEach(task -> visitIds(task, idCount, id -> ids.setAtIndex(JAVA_INT, offsetsByTask[task][findBucket(id)]++, id)));
     }
 
-    /** Returns the ids in {@code range}, by hash and then as text. It sorts one bucket at a time. */
+    private static void visitIds(int task, int idCount, IntConsumer visitor) {
+        for (int id = task; id < idCount; id += TASK_COUNT) {
+            visitor.accept(id);
+        }
+    }
+
+    /** Sorts a bucket only when the iterator reaches it. */
     Iterator<String> iterateIds(HashRange range) {
-        return IntStream.rangeClosed(
-                        HashRange.findShard(range.start(), bucketCount),
-                        HashRange.findShard(range.end() - 1, bucketCount))
-                .boxed()
-                .flatMap(bucket -> listIds(bucket, range).stream())
-                .iterator();
+        return new Iterator<>() {
+            private int bucketIndex = HashRange.findShard(range.start(), BUCKET_COUNT) - 1;
+            private int offset;
+            private int endOffset;
+
+            @Override
+            public boolean hasNext() {
+                while (offset == endOffset && bucketIndex < HashRange.findShard(range.end() - 1, BUCKET_COUNT)) {
+                    Bucket bucket = buckets[++bucketIndex];
+                    bucket.sortIds();
+                    offset = bucket.findOffset(range.start());
+                    endOffset = bucket.findOffset(range.end());
+                }
+                return offset < endOffset;
+            }
+
+            @Override
+            public String next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException("no further id in " + range);
+                }
+                return Integer.toString(buckets[bucketIndex].getId(offset++));
+            }
+        };
     }
 
-    private List<String> listIds(int bucket, HashRange range) {
-        return IntStream.range(bucketOffsets[bucket], bucketOffsets[bucket + 1])
-                .mapToObj(offset -> Integer.toString(ids.getAtIndex(ValueLayout.JAVA_INT, offset)))
-                .map(id -> new HashedId(HashRange.hashId(id), id))
-                .filter(hashed -> range.contains(hashed.hash()))
-                .sorted(Comparator.comparingLong(HashedId::hash).thenComparing(HashedId::id))
-                .map(HashedId::id)
-                .toList();
+    private static int findBucket(int id) {
+        return HashRange.findShard(hashId(id), BUCKET_COUNT);
     }
 
-    private int findBucket(int id) {
-        return HashRange.findShard(HashRange.hashId(Integer.toString(id)), bucketCount);
+    private static long hashId(int id) {
+        return HashRange.hashId(Integer.toString(id));
     }
 }

@@ -47,16 +47,6 @@ public final class SlotRanking {
     }
 
     private int countPrecedingAbsentSlots(int rank) {
-        int low = 0;
-        int high = precedingLiveCounts.length;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (precedingLiveCounts[middle] <= rank) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return BinarySearch.countLeading(precedingLiveCounts.length, index -> precedingLiveCounts[index] <= rank);
     }
 }
