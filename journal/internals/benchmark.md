@@ -56,16 +56,34 @@ condition or brand, a price or date range, or a `must_not` of up to 20 sellers. 
   *scheduled* time, so a stall in the cluster or the generator can only raise them. `generator delay` is the time from
   the schedule to the write to the socket; it is included in every figure. It includes up to 0.4 ms
   by which requests are sent in groups, and any wait for a connection: each I/O thread opens at most 33 connections to a
-  gateway at once, and then 25 a second. After a stall the backlog therefore waits in the generator.
+  gateway at once, and then 25 a second. After a stall the backlog therefore waits in the generator; see [Overload](#overload).
 - **Gateways** are chosen by the fewest outstanding requests of the process, as a load balancer would.
 - **Lag** is taken for every saved write in every region. A probe searches each region every 10 ms, alternating between
   gateways. A write's lag ends when the first response arrives whose watermark covers its `_seq_no`. Polling and the
-  probe's own latency therefore add to lag, on average 5 ms plus one search.
+  probe's own latency therefore add to lag, on average 5 ms plus one search. `acknowledged lag` ends at the same time, but starts when the writer
+  has the response, and is at least 0.
 - **Warm-up.** The rate rises during its first half. Answers are checked throughout, but failures and lag in the warm-up
   are reported apart and are no violation.
 - **Histograms** have two significant digits and report the upper edge of a bucket, up to 0.8% too high.
 - **Only saved writes count.** A price change to the same price, and a write that a create or delete of its listing
   overtook, are reported as `unchanged_writes`.
+
+## Overload
+
+The latency rows count every answer under its scheduled second, however late, so their `per s` equals the offered rate until requests fail.
+`goodput` divides the scheduled requests into those answered within `--client-timeout` of the schedule, late ones and failed ones, for writes, increments
+and each search class. `lowest_class_ratio` exposes a cluster that sheds one class. To weight the classes by CPU time, measure each with `--search-phases`.
+
+| flag | effect on the measured requests; probes and samples keep the default pool |
+| --- | --- |
+| None | A request waits up to 30 s for a connection and its answer. `sent_late` counts those that left over 100 ms late. |
+| `--send-timeout TIME` | A request without a connection at this time after its schedule fails as `not_sent`. |
+| `--reconnect` | A request without an idle connection opens one at once, up to `--max-connections` per gateway, and closes it at `--client-timeout`. |
+| `--retries N` | Repeats at once, each time with a whole timeout: a search after any connection failure, 412, 429 or 502 to 504; a write only if it was not sent, or got 429 as a whole. A repeated write of unknown outcome could be saved twice, which the checks cannot model. |
+
+The last attempt decides a request's outcome, and its latency still starts at the schedule. So an answer after a timeout is late, never goodput.
+With `--send-timeout` or `--reconnect`, latency and lag omit the failed requests, and are not comparable with a run without them.
+The journal has the [reasons and a measurement](../bench-overload.md).
 
 ## Lag by stage
 
@@ -95,7 +113,7 @@ The plot has each second's maximum lag in every region, search latency, and the 
 
 | name | violation |
 | --- | --- |
-| `failed_request` | Any request fails, without `--allow-failures` or `--kill`. |
+| `failed_request` | Any request fails, without `--allow-failures`, `--kill`, `--send-timeout` or `--reconnect`. |
 | `write_result` | A write to a listing that must exist gets 404, 409 or 410. |
 | `max_lag` | A saved write takes longer than `--max-lag` to reach a region, or never does. |
 | `watermark_order`, `generation_order` | A response has a lower value than one that ended before it started, through any gateway of the region. Each process checks its own requests. |
@@ -122,12 +140,14 @@ Times are written as `500ms`, `30s` or `5m`. The times of events count from the 
 | `--index`, `--listings`, `--shards`, `--replicas` | `listings`, 100000, 2, the cluster's | The index. `--index-setting KEY=VALUE` adds a setting. |
 | `--replace-index` | | Deletes an existing index. Without it, bench refuses to load into one. |
 | `--load-only`, `--skip-load`, `--state FILE` | | See [Several runs on one load](#several-runs-on-one-load). |
+| `--generated-store` | | Loads by a rebuild from a [generated store](../generated-store.md). |
+| `--client-timeout`, `--send-timeout`, `--reconnect`, `--retries`, `--max-connections` | `1s`, none, off; 3 and 15000 with `--reconnect`, else 0 and 2048 | See [Overload](#overload). |
 | `--seed`, `--traffic-seed` | 1, `--seed` | The listings and the query pool; the requests. With `--skip-load` the traffic seed is random. Both are in the report. |
 | `--write-rate`, `--search-rate` | 2000, 300 | Per second, over all processes. Either may be 0. |
 | `--increment-rate N` | | See [Increments](#increments). |
 | `--workload` | `standard` | Or `marketplace`. |
 | `--search-regions R,...` | all | `farthest` names the region with the longest round trip. |
-| `--search-phases MIX:TIME,...` | | Consecutive phases with other searches: `none`, `mix`, `unique` (those that never repeat), `marketplace/mix`, `marketplace/unique`, or `CLASS/mix` and `CLASS/unique`, as in `none:5s,word_by_date/unique:5s`. One class runs at no more than five times its standard rate. |
+| `--search-phases MIX:TIME,...` | | Consecutive phases with other searches: `none`, `mix`, `unique` (those that never repeat), `marketplace/mix`, `marketplace/unique`, or `CLASS/mix` and `CLASS/unique`, as in `none:5s,word_by_date/unique:5s`. One class runs at no more than five times its standard rate. `MIX@RATIO` scales the rate, as in `mix@0.1:20s`. |
 | `--skip-probes` | | No lag probes and no sampled writes, so that the CPU time is that of the load alone. |
 | `--warm-up`, `--duration` | `10s`, `30s` | Whole seconds. |
 | `--max-lag`, `--stale-after` | `3s`, `60s` | The lag limit; the cluster's `stale_after`. |
@@ -139,7 +159,7 @@ Times are written as `500ms`, `30s` or `5m`. The times of events count from the 
 | `--outage-at TIME` | | With `--outage-duration` (`10s`) and `--outage-region` (`farthest`). Bench cuts a local cluster itself; elsewhere, make the cut yourself when it prints that the outage starts. |
 | `--kill NODE@TIME`... | | On a local cluster: `leader`, `relay` or `index` (of the farthest region), or a node's name. It restarts after `--restart-after` (`5s`). |
 | `--cpu-pid NAME=PID`... | | Also reports the CPU time of a process on this machine. |
-| `--csv FILE` | | One row per second: rates, failures, latency, lag per region and stage, WAN bytes and cores. |
+| `--csv FILE` | | One row per second: rates, goodput, failures, latency, lag per region and stage, WAN bytes and cores. |
 | `--opensearch` | | The same documents, mapping and requests against OpenSearch. Lag is that of ten creates a second, searched for by id every 10 ms. Only `failed_request`, `write_result`, `hit_query` and `final_state` apply. |
 
 In an outage, `--max-lag` does not apply to the cut region's writes from `--max-lag` before the cut until the region has
@@ -187,8 +207,8 @@ Probe times are converted to the writer's clock. Each process estimates its offs
 and after the run, and interpolates between the two. The error is half the difference between the delays of the two
 directions, so it vanishes on a symmetric path. `clock_error_bound_ms` is the worst case, half the longest round trip.
 
-A writer needs about 37 bytes of heap per write of the run and 70 per listing, or 85 with any number of increments; set `TIDEMARK_JAVA_OPTS=-Xmx4g` for 20
-million listings and up to 50 million writes.
+A writer needs about 45 bytes of heap per write of the run, and up to 50 for each listing that any run has written or incremented. Other listings take none.
+Set `TIDEMARK_JAVA_OPTS=-Xmx4g` for up to 40 million writes.
 
 ## The JSON line
 
@@ -198,9 +218,11 @@ A *distribution* has `count`, `per_s`, `p50_ms`, `p90_ms`, `p99_ms`, `p999_ms` a
 | --- | --- |
 | `workload`, `load` | The main flags; the time until every region counted all listings. |
 | `lag.by_region.*`, `lag.worst` | Distributions; the highest value of any region at each percentile. |
+| `acknowledged_lag` | As `lag`, from the acknowledgement. |
+| `goodput` | `writes`, `increments`, `searches.all` and `searches.by_class.*`, each with `offered_per_s`, `in_time_per_s`, `in_time_ratio`, `late_per_s`, `failed_per_s`, and `p50_ms` and `p99_ms` of those in time. Also `searches.lowest_class_ratio`, and `retries` or `sent_late` by kind. |
 | `lag_stages.REGION.*` | Distributions, by stage. |
 | `max_write_gap_ms` | The longest time in which no saved write was acknowledged. |
-| `phases.MIX` | Without each phase's first second: the distributions `searches` and `lag`, and `us_per_search` by roles, beyond the CPU use of the nearest `none` phases. |
+| `phases.MIX` | Without each phase's first second: the distributions `searches`, `lag` and `acknowledged_lag`, `goodput`, and `us_per_search` by roles, beyond the CPU use of the nearest `none` phases. |
 | `writes`, `increments` | The distributions of acknowledgement latency over saved writes, and over saved increments. |
 | `searches` | Distributions: `all`, `repeated`, `unique`, `by_class.*`, `by_region.*`. |
 | `generator_delay` | Distributions: `write`, `increment`, `search`, `probe`. |

@@ -55,10 +55,16 @@ final class BackfillService implements AutoCloseable {
                 .onRequest(
                         BackfillRequest.class,
                         Runnable::run,
-                        (sender, request) -> submitRequest(request, context.getTopology().areInSameRegion(sender.node(), context.node().name()), MAX_MARK_POLL_COUNT));
+                        (sender, request) -> submitRequest(
+                                request,
+                                context.getTopology()
+                                        .areInSameRegion(
+                                                sender.node(), context.node().name()),
+                                MAX_MARK_POLL_COUNT));
     }
 
-    private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request, boolean sameRegion, int remainingPollCount) {
+    private CompletableFuture<BackfillChunk> submitRequest(
+            BackfillRequest request, boolean sameRegion, int remainingPollCount) {
         if (store.getState().seqNo() < request.minimumMark() && remainingPollCount > 0) {
             return loop.createDelay(MARK_POLL_INTERVAL)
                     .thenCompose(_ -> submitRequest(request, sameRegion, remainingPollCount - 1));
@@ -88,7 +94,9 @@ final class BackfillService implements AutoCloseable {
                 scan.range(),
                 scan.state().seqNo(),
                 scan.state().catalog().history(),
-                sameRegion ? RecordCodec.compressRecordsFast(scan.records()) : RecordCodec.encodeRecords(scan.records(), true));
+                sameRegion
+                        ? RecordCodec.compressRecordsFast(scan.records())
+                        : RecordCodec.encodeRecords(scan.records(), true));
     }
 
     /** Does not interrupt a running scan; the store's closing waits for it. */

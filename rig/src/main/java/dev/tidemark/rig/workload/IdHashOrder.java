@@ -8,9 +8,9 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.NoSuchElementException;
 
 /** The decimal ids below a count in the store's order, by hash and then as text, in 4 bytes of native memory each. Thread-safe. */
 final class IdHashOrder {
@@ -64,8 +64,7 @@ final class IdHashOrder {
 
         /** Returns the number of ids whose hash is below {@code hash}. */
         int findOffset(long hash) {
-            return BinarySearch.countLeading(
-                    getIdCount(), offset -> hashId(getId(offset)) < hash);
+            return BinarySearch.countLeading(getIdCount(), offset -> hashId(getId(offset)) < hash);
         }
     }
 
@@ -90,7 +89,8 @@ final class IdHashOrder {
         }
         IntStream.range(0, TASK_COUNT)
                 .parallel()
-                .forEach(task -> visitIds(task, idCount, id -> ids.setAtIndex(JAVA_INT, offsetsByTask[task][findBucket(id)]++, id)));
+                .forEach(task -> visitIds(
+                        task, idCount, id -> ids.setAtIndex(JAVA_INT, offsetsByTask[task][findBucket(id)]++, id)));
     }
 
     private static void visitIds(int task, int idCount, IntConsumer visitor) {
