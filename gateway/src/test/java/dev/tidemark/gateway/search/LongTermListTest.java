@@ -13,22 +13,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A list of terms is looked up in batches, which all shards of a node share. */
+/** A list of terms is looked up in batches, or compared with the values of few documents. */
 class LongTermListTest {
     private static final int DOCUMENT_COUNT = 3000;
     private static final int SELLER_COUNT = 1000;
+    private static final int GROUP_COUNT = 20;
     private static final String DEFINITION =
-            "{'settings': {'number_of_shards': 3}, 'mappings': {'properties': {'seller': {'type': 'keyword'}}}}";
+            "{'settings': {'number_of_shards': 3}, 'mappings': {'properties': {'seller': {'type': 'keyword'}, 'group': {'type': 'keyword'}}}}";
 
     @Test
     void matchesAndExcludesEveryTermOfTheList() throws IOException {
         List<Put> puts = IntStream.rangeClosed(1, DOCUMENT_COUNT)
                 .mapToObj(number -> new Put(
-                        number,
-                        1,
-                        "id" + number,
-                        1,
-                        ("{\"seller\":\"s" + number % SELLER_COUNT + "\"}").getBytes(UTF_8)))
+                        number, 1, "id" + number, 1, createSource(number).getBytes(UTF_8)))
                 .toList();
         Random random = new Random(1);
         try (SearchFixture fixture = new SearchFixture(DEFINITION, puts, 3, Map.of())) {
@@ -41,14 +38,31 @@ class LongTermListTest {
                 String terms = sellers.stream()
                         .map(seller -> "'s" + seller + "'")
                         .collect(Collectors.joining(",", "{'terms': {'seller': [", "]}}"));
-                long matchCount =
-                        sellers.stream().filter(seller -> seller < SELLER_COUNT).count()
-                                * (DOCUMENT_COUNT / SELLER_COUNT);
-                assertThat(countMatches(fixture, terms)).isEqualTo(matchCount);
-                assertThat(countMatches(fixture, "{'bool': {'must_not': " + terms + "}}"))
-                        .isEqualTo(DOCUMENT_COUNT - matchCount);
+                // Beside a group, which has few documents, a long list is compared with their values.
+                for (int groupCount : List.of(1, GROUP_COUNT)) {
+                    String filter = groupCount == 1 ? "{'match_all': {}}" : "{'term': {'group': '0'}}";
+                    long matchCount = IntStream.rangeClosed(1, DOCUMENT_COUNT)
+                            .filter(number -> number % groupCount == 0
+                                    && listSellers(number).stream().anyMatch(sellers::contains))
+                            .count();
+                    String query = "{'bool': {'filter': " + filter + ", '%s': " + terms + "}}";
+                    assertThat(countMatches(fixture, query.formatted("must"))).isEqualTo(matchCount);
+                    assertThat(countMatches(fixture, query.formatted("must_not")))
+                            .isEqualTo(DOCUMENT_COUNT / groupCount - matchCount);
+                }
             }
         }
+    }
+
+    /** Returns 0 to 2 sellers. */
+    private static List<Integer> listSellers(int number) {
+        return List.of(number * 7 % SELLER_COUNT, number / 3).subList(0, number % 3);
+    }
+
+    private static String createSource(int number) {
+        return listSellers(number).stream()
+                .map(seller -> "\"s" + seller + "\"")
+                .collect(Collectors.joining(",", "{\"group\":\"" + number % GROUP_COUNT + "\",\"seller\":[", "]}"));
     }
 
     private static long countMatches(SearchFixture fixture, String query) {

@@ -12,6 +12,7 @@ import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.index.BinaryDocValues;
@@ -19,6 +20,8 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +169,14 @@ public final class CachedSegment {
             return DocValues.getSortedSet(reader, fieldName).lookupTerm(term);
         }
         return postings == null ? -1 : postings.getOrdinal();
+    }
+
+    /** Returns the terms of {@code values}, which are those of {@code fieldName}, for seeks by ordinal. */
+    public TermsEnum openOrdinalTerms(String fieldName, SortedSetDocValues values) throws IOException {
+        ShardField field = shard.getField(fieldName);
+        return field.sharesOrdinals(this)
+                ? Objects.requireNonNull(field.mappedTerms[index]).iterator()
+                : values.termsEnum();
     }
 
     /** Returns the values of {@link StoredDocuments#SOURCE_FIELD}, at any position. */

@@ -46,6 +46,10 @@ public final class TermSet {
         return terms[index];
     }
 
+    public boolean containsTerm(BytesRef term) {
+        return Arrays.binarySearch(terms, term) >= 0;
+    }
+
     /** Returns the terms from {@code fromIndex}, up to {@code maxCount} of them. */
     public TermSet sliceTerms(int fromIndex, int maxCount) {
         return fromIndex == 0 && maxCount >= terms.length

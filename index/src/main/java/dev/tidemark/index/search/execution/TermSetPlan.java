@@ -73,6 +73,12 @@ final class TermSetPlan extends Plan {
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
         if (!range.segment().equals(currentSegment)) {
+            Matcher test = terms == null
+                    ? null
+                    : TermValueMatcher.maybeOpenMatcher(workspace, range.segment(), terms, leadCost);
+            if (test != null) {
+                return test;
+            }
             currentSegment = range.segment();
             findTerms(currentSegment);
         }
