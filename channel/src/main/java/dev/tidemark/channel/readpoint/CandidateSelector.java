@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * It therefore waits for every shard that is
  * about to reach it. During a catch-up no index is fresh, and a shard that is passed could not answer until the end, so the
  * point then waits for every shard that is neither lost nor passed already. The models {@code point_advance}, {@code placement},
- * {@code held_reads} and {@code deletion_tick} check this.
+ * {@code held_reads} and {@code deletion_tick} check this. Among the replicas of a shard, it passes one that is late once two others hold
+ * the tick ({@code late_replica}).
  */
 final class CandidateSelector {
     /** What one shard says of one tick. An index has the last vote, in this order, that any of its shards has. */
@@ -301,6 +302,7 @@ final class CandidateSelector {
         Map<String, ReplicaStatus> replicas = getReplicas(shard);
         List<ReplicaStatus> holders = new ArrayList<>();
         boolean counted = false;
+        boolean hasLateReplica = false;
         for (Map.Entry<String, ReplicaStatus> entry : replicas.entrySet()) {
             ReplicaStatus replica = entry.getValue();
             if (replica.getState() != State.FOLLOWING
@@ -316,8 +318,18 @@ final class CandidateSelector {
             } else if (!ticks.isEmpty()
                     && ticks.getFirst().seqNo() < tick.seqNo()
                     && table.isKeepingUp(entry.getKey(), replica)) {
-                return Vote.BLOCKS;
+                if (hasLateReplica || !table.isLate(replica)) {
+                    return Vote.BLOCKS;
+                }
+                hasLateReplica = true;
             }
+        }
+        if (hasLateReplica
+                && holders.stream()
+                                .filter(holder -> holder.getState() == State.FOLLOWING)
+                                .count()
+                        < 2) {
+            return Vote.BLOCKS;
         }
         if (!counted) {
             return Vote.LOST;

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,7 +42,7 @@ public final class ExchangeClient {
     private final RoleContext context;
     private final @Nullable Runnable epochListener;
     private long lastEpochId;
-    private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null, List.of());
+    private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null, Set.of());
     private long lastPointEpochId;
     private EpochTick nextCandidate = EpochTick.ZERO;
     private @Nullable CompletableFuture<ObservedPoint> nextResult;
@@ -194,8 +195,10 @@ public final class ExchangeClient {
             Long lagNanos = reply.lagNanos();
             return reply.tick().equals(point)
                     ? new ObservedPoint(
-                            point, lagNanos == null ? null : startNanoTime - lagNanos, reply.laggingReplicas())
-                    : new ObservedPoint(point, null, List.of());
+                            point,
+                            lagNanos == null ? null : startNanoTime - lagNanos,
+                            Set.copyOf(reply.laggingReplicas()))
+                    : new ObservedPoint(point, null, Set.of());
         }
 
         /** {@code epochId} is that of a register, which may have passed {@code observed}. */

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Computes the lagging replicas once for each value of a relay's register. Confined to the loop. */
 final class LaggingReplicaCache {
     /** Bounds every exchange reply. A replica that is not named declines the read, which costs one round trip. */
-    private static final int MAX_REPLICA_COUNT = 32;
+    private static final int MAX_REPLICA_COUNT = 128;
 
     private final String region;
     private final Supplier<Map<String, List<ReplicaStatus>>> replicasByNode;

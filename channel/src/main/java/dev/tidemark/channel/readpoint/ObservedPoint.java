@@ -2,7 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
-import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param freshNanoTime on this process's clock: {@code tick} covers every write saved before it. Null if unknown.
  * @param laggingReplicas replicas that lacked {@code tick}, as one relay knew them
  */
-public record ObservedPoint(Tick tick, @Nullable Long freshNanoTime, List<LaggingReplica> laggingReplicas) {
+public record ObservedPoint(Tick tick, @Nullable Long freshNanoTime, Set<LaggingReplica> laggingReplicas) {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** The margin is 0.1%, for monotonic clocks that run at different rates. */

@@ -605,6 +605,7 @@ public final class ReadPointService implements RelayObserver {
                                         .orElse(List.of()))
                         .addCopyingNodes(readiness.listCopyingLogNodes()),
                 replicasByNode,
-                readiness.listUnavailableNodes(replicas::isLiveWithWorkingDisk));
+                readiness.listUnavailableNodes(replicas::isLiveWithWorkingDisk),
+                replicas.listPassedReplicas(point));
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicas by index node, for the nodes that have reported recently. Each lists only its oldest tick, its
  *     newest, and {@code point} if it holds that.
  * @param unavailableNodes the region's nodes that are down or still recovering
+ * @param passedReplicas the replicas that keep up, but are too late for {@code point}. A relay of release 0.5.0 passes none, and sends null.
  */
 public record RegionStatus(
         String region,
@@ -26,7 +27,26 @@ public record RegionStatus(
         Map<String, Integer> generations,
         LinkStatus link,
         Map<String, List<ReplicaStatus>> replicas,
-        List<String> unavailableNodes) {
+        List<String> unavailableNodes,
+        @Nullable List<LaggingReplica> passedReplicas) {
+    public RegionStatus(
+            String region,
+            String relayNode,
+            Tick point,
+            @Nullable Long lagMs,
+            Map<String, Integer> generations,
+            LinkStatus link,
+            Map<String, List<ReplicaStatus>> replicas,
+            List<String> unavailableNodes) {
+        this(region, relayNode, point, lagMs, generations, link, replicas, unavailableNodes, List.of());
+    }
+
+    /** Returns whether the replica on {@code node} has reached {@code point}, or is only a fraction of a second late for it. */
+    public boolean hasReachedPoint(String node, ReplicaStatus replica) {
+        return replica.getNewestHeldSeqNo() >= point.seqNo()
+                || (passedReplicas != null && passedReplicas.contains(new LaggingReplica(node, replica.shard())));
+    }
+
     /** Returns this status with {@code nodes} unavailable, and without their replicas. */
     public RegionStatus withoutNodes(List<String> nodes) {
         Map<String, List<ReplicaStatus>> remaining = new LinkedHashMap<>(replicas);
@@ -41,6 +61,7 @@ public record RegionStatus(
                 remaining,
                 Stream.concat(unavailableNodes.stream(), nodes.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                passedReplicas);
     }
 }

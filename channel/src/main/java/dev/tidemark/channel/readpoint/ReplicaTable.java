@@ -6,6 +6,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,12 @@ final class ReplicaTable {
 
     /** A replica that lacks a tick which another replica of its shard has held for this long is behind. */
     static final Duration MAX_REPLICA_DELAY = Duration.ofMillis(200);
+
+    /**
+     * The same for a replica that is late. Healthy replicas open a tick some milliseconds apart, and passing the last one at every tick
+     * would keep searches off it.
+     */
+    static final Duration LATE_REPLICA_DELAY = Duration.ofMillis(10);
 
     /** A replica that has been behind must keep up for this long before the point waits for it again. */
     static final Duration REJOIN_DELAY = Duration.ofSeconds(1);
@@ -263,10 +270,32 @@ final class ReplicaTable {
     }
 
     private boolean isBehind(ReplicaStatus replica) {
-        NavigableMap<Long, Long> history = leadingSeqNos.get(replica.shard());
-        Map.Entry<Long, Long> entry =
-                history == null ? null : history.floorEntry(loop.getNanoTime() - MAX_REPLICA_DELAY.toNanos());
-        return entry != null && replica.getNewestHeldSeqNo() < entry.getValue();
+        return replica.getNewestHeldSeqNo() < findLeadingSeqNo(replica.shard(), MAX_REPLICA_DELAY);
+    }
+
+    /** Returns whether {@code replica} lacks a tick that another replica of its shard has held for {@link #LATE_REPLICA_DELAY}. */
+    boolean isLate(ReplicaStatus replica) {
+        return replica.getNewestHeldSeqNo() < findLeadingSeqNo(replica.shard(), LATE_REPLICA_DELAY);
+    }
+
+    /** Returns the replicas that keep up, and that {@code point} has passed for the other replicas of their shards. */
+    List<LaggingReplica> listPassedReplicas(Tick point) {
+        List<LaggingReplica> passedReplicas = new ArrayList<>();
+        getLiveReplicasByNode()
+                .forEach((node, replicas) -> replicas.stream()
+                        .filter(replica -> replica.getNewestHeldSeqNo() < point.seqNo()
+                                && findLeadingSeqNo(replica.shard(), Duration.ZERO) >= point.seqNo()
+                                && findLeadingSeqNo(replica.shard(), MAX_REPLICA_DELAY) > 0
+                                && isKeepingUp(node, replica))
+                        .forEach(replica -> passedReplicas.add(new LaggingReplica(node, replica.shard()))));
+        return passedReplicas;
+    }
+
+    /** Returns the newest tick that any replica of {@code shard} had reported {@code age} ago, or 0. */
+    private long findLeadingSeqNo(ShardId shard, Duration age) {
+        NavigableMap<Long, Long> history = leadingSeqNos.get(shard);
+        Map.Entry<Long, Long> entry = history == null ? null : history.floorEntry(loop.getNanoTime() - age.toNanos());
+        return entry == null ? 0 : entry.getValue();
     }
 
     /** Returns the oldest position that a replica may replay from; 0 until every node has had time to report. */

@@ -63,6 +63,48 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void passesOneLateReplicaOnceTwoOthersHoldTheTick() {
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3));
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY);
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4, 5));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3, 4));
+        report("index-3", createReplica(1, 0, STREAMING, 0, 3));
+        assertThat(selectTickNumber(10)).isEmpty();
+
+        simulation.runFor(ReplicaTable.LATE_REPLICA_DELAY);
+        assertThat(selectTickNumber(10)).contains(4L);
+        assertThat(createSelector().acceptsProposal(createTick(4))).isTrue();
+        assertThat(table.listPassedReplicas(createTick(4)))
+                .containsExactly(new LaggingReplica("index-3", new ShardId(1, 1, 0)));
+
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY);
+        assertThat(table.listPassedReplicas(createTick(4))).isEmpty();
+    }
+
+    @Test
+    void waitsForOneOfTwoLateReplicas() {
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4));
+        report("index-2", createReplica(1, 0, STREAMING, 0, 3, 4));
+        report("index-3", createReplica(1, 0, STREAMING, 0, 3));
+        report("index-4", createReplica(1, 0, STREAMING, 0, 3));
+        simulation.runFor(ReplicaTable.LATE_REPLICA_DELAY);
+        assertThat(selectTickNumber(10)).isEmpty();
+
+        report("index-4", createReplica(1, 0, STREAMING, 0, 3, 4));
+        assertThat(selectTickNumber(10)).contains(4L);
+    }
+
+    @Test
+    void waitsForALateReplicaWhileOneOfTwoHoldersHasFailed() {
+        report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4));
+        report("index-2", createReplica(1, 0, ReplicaStatus.Phase.FAILED, 0, 3, 4));
+        report("index-3", createReplica(1, 0, STREAMING, 0, 3));
+        simulation.runFor(ReplicaTable.LATE_REPLICA_DELAY);
+
+        assertThat(selectTickNumber(10)).isEmpty();
+    }
+
+    @Test
     void waitsAgainOnlyForAReplicaThatHasKeptUp() {
         report("index-1", createReplica(1, 0, STREAMING, 0, 3, 4));
         report("index-2", createReplica(1, 0, STREAMING, 0, 3));

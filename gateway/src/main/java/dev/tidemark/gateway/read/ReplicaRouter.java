@@ -45,7 +45,7 @@ final class ReplicaRouter {
         long nowNanos = context.loop().getNanoTime();
         status.replicas().forEach((node, statuses) -> {
             for (ReplicaStatus replica : statuses) {
-                if (replica.getNewestHeldSeqNo() >= status.point().seqNo()) {
+                if (status.hasReachedPoint(node, replica)) {
                     replicas.computeIfAbsent(replica.shard(), _ -> new ArrayList<>())
                             .add(getLoad(node));
                     if (context.endpoint().isReachable(node)) {

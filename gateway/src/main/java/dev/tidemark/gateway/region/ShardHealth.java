@@ -35,16 +35,16 @@ public record ShardHealth(
             Generation generation = index.getActiveGeneration(status.region());
             for (ShardId shard : index.listShards(generation)) {
                 List<String> nodes = generation.listReplicaNodes(status.region(), shard.shardNumber());
-                List<ReplicaStatus> reported =
-                        streamReplicas(shard, nodes, status).toList();
                 shardCount++;
                 availableShardCount += answeringShards.contains(shard) ? 1 : 0;
-                currentCount += (int) reported.stream()
-                        .filter(replica -> isNearPoint(replica, status, 0)
-                                && replica.getNewestHeldSeqNo()
-                                        >= status.point().seqNo())
-                        .count();
-                reportedCount += reported.size();
+                for (String node : nodes) {
+                    for (ReplicaStatus replica :
+                            streamReplicas(shard, List.of(node), status).toList()) {
+                        currentCount +=
+                                isFollowingFromPoint(replica, status) && status.hasReachedPoint(node, replica) ? 1 : 0;
+                        reportedCount++;
+                    }
+                }
                 placedCount += nodes.size();
             }
         }
@@ -120,10 +120,15 @@ public record ShardHealth(
                 .filter(replica -> replica.shard().equals(shard));
     }
 
-    private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status, long maxLagTicks) {
+    /** Returns whether {@code replica} follows the stream, and has not skipped the point. */
+    private static boolean isFollowingFromPoint(ReplicaStatus replica, RegionStatus status) {
         return replica.getState() == ReplicaStatus.State.FOLLOWING
                 && !replica.heldTicks().isEmpty()
-                && replica.heldTicks().getFirst().seqNo() <= status.point().seqNo()
+                && replica.heldTicks().getFirst().seqNo() <= status.point().seqNo();
+    }
+
+    private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status, long maxLagTicks) {
+        return isFollowingFromPoint(replica, status)
                 && replica.heldTicks().getLast().number() >= status.point().number() - maxLagTicks;
     }
 

@@ -9,6 +9,7 @@ import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,7 @@ class ExchangeBatcherTest {
 
     /** The point's seq_no is the number of its exchange. */
     private CompletableFuture<ObservedPoint> startExchange() {
-        ObservedPoint point = new ObservedPoint(new Tick(++exchangeCount, 1, 1), null, List.of());
+        ObservedPoint point = new ObservedPoint(new Tick(++exchangeCount, 1, 1), null, Set.of());
         CompletableFuture<ObservedPoint> result = new CompletableFuture<>();
         loop.schedule(Duration.ofNanos(100_000), () -> result.complete(point));
         return result;

@@ -140,7 +140,7 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status, List<S
 
     private boolean hasCurrentCopy(String node, ShardId shard) {
         return status.replicas().getOrDefault(node, List.of()).stream()
-                .anyMatch(replica -> replica.shard().equals(shard) && ShardBalancer.isCurrent(replica, status));
+                .anyMatch(replica -> replica.shard().equals(shard) && ShardBalancer.isCurrent(node, replica, status));
     }
 
     private boolean isPointCurrent() {

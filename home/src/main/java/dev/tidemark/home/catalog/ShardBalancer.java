@@ -464,12 +464,11 @@ final class ShardBalancer {
 
     private boolean isCurrent(String node, ShardId shard) {
         ReplicaStatus report = reports.get(new Copy(node, shard));
-        return report != null && isCurrent(report, status);
+        return report != null && isCurrent(node, report, status);
     }
 
-    static boolean isCurrent(ReplicaStatus report, RegionStatus status) {
-        return report.getState() == ReplicaStatus.State.FOLLOWING
-                && report.getNewestHeldSeqNo() >= status.point().seqNo();
+    static boolean isCurrent(String node, ReplicaStatus report, RegionStatus status) {
+        return report.getState() == ReplicaStatus.State.FOLLOWING && status.hasReachedPoint(node, report);
     }
 
     private Comparator<String> orderSources(Placement placement) {
