@@ -40,7 +40,7 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
      *
      * @param memory outside the heap, including that of running builds
      * @param maxUndoBytes the heap that earlier ticks may retain
-     * @param minCopyRowCount a smaller segment gets no copies
+     * @param minCopyRowCount a smaller segment gets no copies. It also scales the sizes from which segments and terms get combined postings.
      */
     public record Limits(MemoryAccount memory, long maxUndoBytes, int minCopyRowCount) {
         /** Scanning a table of this size takes a few microseconds. */
@@ -89,7 +89,11 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
         this.buildExecutor = buildExecutor;
         this.onFailure = onFailure;
         resources = new AccessPaths.Resources(
-                new MemoryBudget(limits.memory), new AtomicLong(), limits.maxUndoBytes, nanoClock);
+                new MemoryBudget(limits.memory),
+                new AtomicLong(),
+                limits.maxUndoBytes,
+                limits.minCopyRowCount,
+                nanoClock);
         lastMaintenanceNanos = nanoClock.getAsLong();
     }
 

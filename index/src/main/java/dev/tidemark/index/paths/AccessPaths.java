@@ -1,5 +1,6 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.index.combined.CombinedTerms;
 import dev.tidemark.index.rows.RowChanges;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.segment.SegmentState;
@@ -55,11 +56,17 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
     }
 
     /** What all segments of a node share. {@code undoPosition} counts the bytes of all undo sets ever written. */
-    record Resources(MemoryBudget budget, AtomicLong undoPosition, long maxUndoBytes, LongSupplier nanoClock) {}
+    record Resources(
+            MemoryBudget budget,
+            AtomicLong undoPosition,
+            long maxUndoBytes,
+            int rarePostingCount,
+            LongSupplier nanoClock) {}
 
     private final Resources resources;
     private final PathUsage usage;
     private final int rowCount;
+    private final CombinedPaths combinedPaths;
     private volatile PathHandle newestHandle;
 
     // Guarded by this.
@@ -75,6 +82,7 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
     AccessPaths(Resources resources, PathUsage usage, SegmentState state) {
         this.resources = resources;
         this.usage = usage;
+        combinedPaths = new CombinedPaths(resources.budget);
         rowCount = state.getContent().getMaxDoc();
         // A frozen state gets no tick. Its live bits and updates must be collected with its snapshot.
         newestState = new WeakReference<>(state)::get;
@@ -83,6 +91,18 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
 
     PathUsage getUsage() {
         return usage;
+    }
+
+    boolean allowsCombinedTerms() {
+        return CombinedTerms.paysInSegment(rowCount, resources.rarePostingCount);
+    }
+
+    int getRarePostingCount() {
+        return resources.rarePostingCount;
+    }
+
+    CombinedPaths getCombinedPaths() {
+        return combinedPaths;
     }
 
     int getRowCount() {
@@ -274,5 +294,6 @@ final class AccessPaths implements DerivedIndex<PathHandle> {
             newestHandle.expireVersion();
         }
         freeRetiredPaths();
+        combinedPaths.close();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.index.combined.CombinedTerms;
 import dev.tidemark.index.segment.SegmentState;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -14,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the builds of one segment, one at a time. Thread-safe. */
@@ -33,6 +37,10 @@ final class BuildRunner {
     private final Consumer<Throwable> onFailure;
     private final LongAdder buildCount;
     private final Set<String> unpackableFieldNames = ConcurrentHashMap.newKeySet();
+
+    /** The sizes of combined postings, which only a build finds out. */
+    private final Map<PathKey, Long> bytesByCombinedPath = new ConcurrentHashMap<>();
+
     private final AtomicBoolean claimed = new AtomicBoolean();
     private volatile long nextBuildNanos;
     private volatile long nextReplacementNanos;
@@ -66,10 +74,28 @@ final class BuildRunner {
         if (paths.isClosed() || !paths.hasState() || nowNanos - nextBuildNanos < 0) {
             return List.of();
         }
-        return createSelector().listBuilds(paths.createInventory(), unpackableFieldNames).stream()
+        return Stream.concat(
+                        createSelector().listBuilds(paths.createInventory(), unpackableFieldNames).stream(),
+                        listCombinedBuilds())
                 .filter(build ->
                         !(build.target() instanceof PathBuild.Replacement) || nowNanos - nextReplacementNanos >= 0)
                 .toList();
+    }
+
+    private Stream<PathBuild> listCombinedBuilds() {
+        if (!paths.allowsCombinedTerms() || !(paths.getUsage() instanceof PathUsage.Live)) {
+            return Stream.empty();
+        }
+        PathSelector selector = createSelector();
+        return selector.credits().listCombinations().stream()
+                .filter(path -> paths.getCombinedPaths().findTerms(path) == null)
+                .map(path -> {
+                    long byteCount = bytesByCombinedPath.getOrDefault(path, 0L);
+                    return new PathBuild(
+                            new PathBuild.Combined(path),
+                            byteCount,
+                            byteCount == 0 ? 0 : selector.rankCopy(path, byteCount));
+                });
     }
 
     void delayBuilds() {
@@ -123,6 +149,7 @@ final class BuildRunner {
             return source != null
                     && switch (target) {
                         case PathBuild.Copy(RowCopy.Definition definition) -> buildCopy(source, definition, memory);
+                        case PathBuild.Combined(PathKey path) -> buildCombined(source.state, path, memory);
                         case PathBuild.Fields(List<String> fieldNames) -> buildFields(source, fieldNames, memory);
                         case PathBuild.Replacement replacement -> buildReplacement(source, replacement, memory);
                     };
@@ -136,6 +163,28 @@ final class BuildRunner {
             AccessPaths.Subscription source, RowCopy.Definition definition, MemoryBudget.Reservation memory) {
         return source.version != null
                 && paths.adoptCopy(source, definition.buildCopy(source.version.getRows(), memory.createAllocation()));
+    }
+
+    private boolean buildCombined(SegmentState state, PathKey path, MemoryBudget.Reservation memory)
+            throws IOException {
+        // It needs no tick.
+        paths.cancelSubscription();
+        try (Closeable files = state.tryAcquireFiles()) {
+            if (files == null) {
+                paths.forgetState(state);
+                return false;
+            }
+            PathKey.Combination terms = Objects.requireNonNull(path.combination());
+            CombinedTerms.Builder builder = new CombinedTerms.Builder(
+                    state.getContent().getReader(), terms.fieldNames(), terms.band(), paths.getRarePostingCount());
+            if (bytesByCombinedPath.put(path, builder.getByteCount()) == null
+                    && !memory.tryAddBytes(builder.getByteCount())) {
+                return false;
+            }
+            MemoryBudget.Allocation allocation = memory.createAllocation();
+            return paths.getCombinedPaths()
+                    .adoptBand(path, new CombinedPaths.Band(builder.buildTerms(allocation), allocation));
+        }
     }
 
     private boolean buildFields(

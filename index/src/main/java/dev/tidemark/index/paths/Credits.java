@@ -27,6 +27,7 @@ final class Credits {
     private final long rowCount;
     private final Map<String, Double> readCredits = new HashMap<>();
     private final List<PathKey> copies;
+    private final List<PathKey> combinations;
 
     /** {@code changeCount} counts deletions and updates, and {@code rowCount} the rows of all segments. */
     Credits(Map<PathKey, Double> savedNanos, Map<String, Double> updateCounts, double changeCount, long rowCount) {
@@ -35,15 +36,22 @@ final class Credits {
         this.changeCount = changeCount;
         this.rowCount = rowCount;
         List<PathKey> paidCopies = new ArrayList<>();
+        List<PathKey> paidCombinations = new ArrayList<>();
         savedNanos.forEach((path, credit) -> {
             if (path.kind() == PathKey.Kind.FIELD || path.kind() == PathKey.Kind.COPY_COLUMN) {
                 readCredits.merge(path.fieldName(), credit, Double::sum);
+            } else if (path.kind() == PathKey.Kind.COMBINED) {
+                if (credit > COPY_NANOS_PER_ROW * rowCount) {
+                    paidCombinations.add(path);
+                }
             } else if (credit > COPY_NANOS_PER_ROW * rowCount + COPY_NANOS_PER_CHANGE * changeCount) {
                 paidCopies.add(path);
             }
         });
         paidCopies.sort(Comparator.comparingDouble(this::getCredit).reversed());
         copies = List.copyOf(paidCopies);
+        paidCombinations.sort(Comparator.comparingDouble(this::getCredit).reversed());
+        combinations = List.copyOf(paidCombinations);
     }
 
     Map<PathKey, Double> getSavedNanos() {
@@ -74,6 +82,11 @@ final class Credits {
     /** Returns the copies that pay for their build and their updates, by descending credit. */
     List<PathKey> listCopies() {
         return copies;
+    }
+
+    /** Returns the combined postings that pay for their build, by descending credit. Writes do not update them. */
+    List<PathKey> listCombinations() {
+        return combinations;
     }
 
     /** The margin to {@link #listCopies} prevents repeated builds. */

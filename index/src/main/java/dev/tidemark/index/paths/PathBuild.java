@@ -17,6 +17,9 @@ record PathBuild(Target target, long byteCount, double creditPerByte) {
     /** Adds a copy, or replaces one that has fewer columns. */
     record Copy(RowCopy.Definition definition) implements Target {}
 
+    /** Adds a band of combined postings. */
+    record Combined(PathKey path) implements Target {}
+
     /** Replaces all paths, with a new layout. */
     record Replacement(List<String> fieldNames, Set<PathKey> copies) implements Target {}
 }

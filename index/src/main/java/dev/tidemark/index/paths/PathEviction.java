@@ -47,15 +47,22 @@ final class PathEviction {
         Tier tableTier = segment.getPaths().getUsage() instanceof PathUsage.Live ? Tier.TABLE : Tier.COPY;
         for (PathBuild build : builds) {
             if (!idle && !(build.target() instanceof PathBuild.Replacement)) {
-                Tier tier = build.target() instanceof PathBuild.Copy ? Tier.COPY : tableTier;
+                Tier tier = build.target() instanceof PathBuild.Fields ? tableTier : Tier.COPY;
                 demands.add(new Demand(new Priority(tier, build.creditPerByte()), build.byteCount(), segment));
             }
         }
+        PathSelector selector = segment.createSelector();
+        segment.getPaths().getCombinedPaths().copyBands().forEach((path, band) -> {
+            long byteCount = band.allocation().getByteCount();
+            if (byteCount > 0) {
+                Priority priority = new Priority(idle ? Tier.IDLE_COPY : Tier.COPY, selector.rankCopy(path, byteCount));
+                residents.add(new Resident(priority, byteCount, segment, path));
+            }
+        });
         PathSet.Inventory inventory = segment.getPaths().createInventory();
         if (inventory == null) {
             return;
         }
-        PathSelector selector = segment.createSelector();
         double tableRank = selector.rankFields(inventory.layout().listFieldNames());
         residents.add(new Resident(
                 new Priority(idle ? Tier.IDLE_TABLE : tableTier, tableRank), inventory.tableBytes(), segment, null));
@@ -101,6 +108,8 @@ final class PathEviction {
             }
             if (victim.copy == null) {
                 victim.segment.getPaths().removePaths();
+            } else if (victim.copy.kind() == PathKey.Kind.COMBINED) {
+                victim.segment.getPaths().getCombinedPaths().removeBand(victim.copy);
             } else {
                 victim.segment.getPaths().removeCopy(victim.copy);
             }

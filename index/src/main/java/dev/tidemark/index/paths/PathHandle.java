@@ -1,5 +1,6 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.index.combined.CombinedTerms;
 import dev.tidemark.index.segment.SegmentState;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,21 @@ public final class PathHandle {
             return newest == null ? null : newest.findUnchangedColumn(fieldName);
         }
         return column;
+    }
+
+    /** The result is valid until the caller's lease is closed. A point in time shares the postings of the writer's segment. */
+    public @Nullable CombinedTerms findCombinedTerms(PathKey path) {
+        AccessPaths paths = owner.getUsage() instanceof PathUsage.Frozen frozen ? frozen.findLivePaths() : owner;
+        if (paths == null) {
+            return null;
+        }
+        paths.getUsage().recordSearch();
+        return paths.getCombinedPaths().findTerms(path);
+    }
+
+    /** Returns the argument of {@link CombinedTerms#computeBand}, or -1 if the segment is too small for combined postings. */
+    public int getRarePostingCount() {
+        return owner.allowsCombinedTerms() ? owner.getRarePostingCount() : -1;
     }
 
     /** Records that {@code path} has saved a search {@code savedNanos} in this segment, or would have. */

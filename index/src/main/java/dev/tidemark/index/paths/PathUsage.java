@@ -86,6 +86,11 @@ abstract sealed class PathUsage {
         }
 
         @Nullable
+        AccessPaths findLivePaths() {
+            return livePaths.get();
+        }
+
+        @Nullable
         PathVersion findLiveVersion() {
             AccessPaths paths = livePaths.get();
             return paths == null ? null : paths.getNewestHandle().findVersion();

@@ -83,6 +83,10 @@ public final class MappedPostings {
         return ordinal;
     }
 
+    public boolean hasFrequencies() {
+        return MappedPostingsFormat.hasFrequencies(options);
+    }
+
     /** Counts deleted documents too. */
     public int getDocFreq() {
         return header.docFreq();
@@ -189,6 +193,14 @@ public final class MappedPostings {
         }
         for (int i = 0; i < count; i++) {
             indexes[i] = readVerifiedImpact(indexes[i]);
+        }
+    }
+
+    /** Writes the impact of each posting. */
+    public void readAllImpacts(int[] impacts) throws IOException {
+        verifyImpacts(0, header.docFreq());
+        for (int i = 0; i < header.docFreq(); i++) {
+            impacts[i] = readVerifiedImpact(i);
         }
     }
 

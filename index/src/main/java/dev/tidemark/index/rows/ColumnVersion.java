@@ -28,20 +28,36 @@ public final class ColumnVersion implements WordReader {
     private final NativeArray sharedValues;
     private final AtomicLong newestNumber;
     private final long number;
+    private final ChangeLog.@Nullable Position position;
 
     /** By level. The writer sets level 0, and readers compute the others on demand. */
     private final AtomicReferenceArray<@Nullable Span> spans = new AtomicReferenceArray<>(MAX_LEVEL + 1);
 
-    ColumnVersion(NativeArray sharedValues, AtomicLong newestNumber, long number) {
+    ColumnVersion(
+            NativeArray sharedValues, AtomicLong newestNumber, long number, ChangeLog.@Nullable Position position) {
+        this.position = position;
         this.sharedValues = sharedValues;
         this.newestNumber = newestNumber;
         this.number = number;
+    }
+
+    /** Returns null unless the column has a log. No other version returns the same instance. */
+    public ChangeLog.@Nullable Position getPosition() {
+        return position;
     }
 
     /** Reads the {@code count} values from the index {@code start} into {@code values}. */
     public void readRange(int start, int count, long[] values) {
         sharedValues.readRange(start, count, values);
         restoreRange(readNewestNumber(), start, count, values);
+    }
+
+    /** As the other method of this name, for a column of ints that is never written. */
+    public void readRange(int start, int count, int[] values) {
+        sharedValues.readRange(start, count, values);
+        if (readNewestNumber() > 0) {
+            throw new IllegalStateException("the column has been written");
+        }
     }
 
     @Override
@@ -62,9 +78,13 @@ public final class ColumnVersion implements WordReader {
         restoreValues(readNewestNumber(), indexes, count, values);
     }
 
-    ColumnVersion appendSuccessor(UndoSet undoSet) {
-        ColumnVersion successor = new ColumnVersion(sharedValues, newestNumber, number + 1);
-        spans.set(0, new Span(undoSet, successor));
+    ColumnVersion appendSuccessor(int[] indexes, long[] oldValues) {
+        ColumnVersion successor = new ColumnVersion(
+                sharedValues,
+                newestNumber,
+                number + 1,
+                position == null ? null : position.log().appendChanges(position, indexes));
+        spans.set(0, new Span(new UndoSet(indexes, oldValues), successor));
         return successor;
     }
 

@@ -50,6 +50,11 @@ final class NativeArray {
         }
     }
 
+    /** The array must have ints. */
+    void readRange(int start, int count, int[] values) {
+        MemorySegment.copy(memory, JAVA_INT_UNALIGNED, (long) start * Integer.BYTES, values, 0, count);
+    }
+
     /** The fewer instructions a loop has, the more of its cache misses overlap. The memory must not be freed during the call. */
     void readValues(int[] indexes, int count, long[] values) {
         if (!memory.scope().isAlive()) {

@@ -32,7 +32,8 @@ public final class RowTable {
         long[] words = new long[BATCH_SIZE];
         this.rowCount = rowCount;
         for (int columnIndex = 0; columnIndex < wordBytes.size(); columnIndex++) {
-            VersionedColumn column = new VersionedColumn(rowCount, wordBytes.get(columnIndex), allocator);
+            VersionedColumn column = new VersionedColumn(
+                    rowCount, wordBytes.get(columnIndex), allocator, columnIndex == 0 ? new ChangeLog(rowCount) : null);
             for (int start = 0; start < rowCount; start += BATCH_SIZE) {
                 int count = Math.min(BATCH_SIZE, rowCount - start);
                 Arrays.fill(words, 0);

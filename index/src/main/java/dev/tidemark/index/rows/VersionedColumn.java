@@ -3,6 +3,7 @@ package dev.tidemark.index.rows;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An array outside the heap that one thread updates in place, while other threads read any of its published versions.
@@ -16,8 +17,14 @@ final class VersionedColumn {
 
     /** All values are 0. {@code valueBytes} is 4 or 8. */
     VersionedColumn(int length, int valueBytes, SegmentAllocator allocator) {
+        this(length, valueBytes, allocator, null);
+    }
+
+    /** Records the written indexes in {@code log}, which is new. */
+    VersionedColumn(int length, int valueBytes, SegmentAllocator allocator, @Nullable ChangeLog log) {
         values = new NativeArray(length, valueBytes, allocator);
-        newestVersion = new ColumnVersion(values, newestNumber, 0);
+        newestVersion =
+                new ColumnVersion(values, newestNumber, 0, log == null ? null : new ChangeLog.Position(log, 0, 0));
     }
 
     /** Valid only before the first {@link #publishVersion}. */
@@ -47,7 +54,7 @@ final class VersionedColumn {
         long[] oldValues = new long[count];
         pendingWrites.drainSorted(indexes, newValues);
         values.readValues(indexes, count, oldValues);
-        newestVersion = newestVersion.appendSuccessor(new UndoSet(indexes, oldValues));
+        newestVersion = newestVersion.appendSuccessor(indexes, oldValues);
         newestNumber.incrementAndGet();
         // As in a seqlock: a reader that sees any byte of a new value also sees the new number.
         VarHandle.storeStoreFence();

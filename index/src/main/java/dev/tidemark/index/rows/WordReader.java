@@ -6,4 +6,9 @@ public interface WordReader {
 
     /** Reads the values at the first {@code count} {@code indexes}, which may be in any order. */
     void readValues(int[] indexes, int count, long[] values);
+
+    /** Returns the reader whose values this one has, if it is a view of another. */
+    default WordReader getSource() {
+        return this;
+    }
 }

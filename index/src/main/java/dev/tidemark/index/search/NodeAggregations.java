@@ -1,6 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.settings.SearchSettings;
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationContext;
 import dev.tidemark.index.search.aggregation.AggregationPass;
@@ -9,6 +10,7 @@ import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.execution.DocRange;
 import dev.tidemark.index.search.execution.Matcher;
 import dev.tidemark.index.search.execution.QueryPlanner;
+import dev.tidemark.index.search.execution.WordFilter;
 import dev.tidemark.query.SearchDefinition;
 import dev.tidemark.query.SearchLimits;
 import dev.tidemark.query.aggregation.Aggregation;
@@ -139,6 +141,13 @@ final class NodeAggregations implements AggregationContext {
         return (segment.hasEarlierState() ? earlierStatePlans : plans)
                 .computeIfAbsent(query, this::createPlans)
                 .openFilter(segment);
+    }
+
+    @Override
+    public @Nullable WordFilter findWordFilter(Query query, CachedSegment segment, ColumnVersion column)
+            throws IOException {
+        Matcher matcher = getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
+        return matcher == null ? (_, _) -> 0 : matcher.findWordFilter(column);
     }
 
     @Override

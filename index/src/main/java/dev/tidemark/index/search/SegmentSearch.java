@@ -42,10 +42,12 @@ final class SegmentSearch {
     private final int segmentIndex;
     private final CachedSegment segment;
     private final Plan plan;
-    private final AggregationPass.@Nullable SegmentCollector aggregations;
+
+    /** Null once it has all matches. */
+    private AggregationPass.@Nullable SegmentCollector aggregations;
 
     /** Null unless it must be applied after the aggregations. */
-    private final HitSearch.@Nullable PostFilter postFilter;
+    private HitSearch.@Nullable PostFilter postFilter;
 
     SegmentSearch(
             HitSearch search,
@@ -131,6 +133,7 @@ final class SegmentSearch {
         }
 
         void searchDocuments() throws IOException {
+            maybeAggregateMatches();
             maybeCountMatches();
             int[] docIds = workspace.ints.acquireElement();
             int batchSize = chooseFirstBatchSize();
@@ -167,6 +170,28 @@ final class SegmentSearch {
                             && matcher.estimateMatchCount(getRemainder()) > GROWTH_FACTOR * FIRST_BATCH_SIZE
                     ? FIRST_BATCH_SIZE
                     : Workspace.BATCH_SIZE;
+        }
+
+        /** A search with aggregations has one run. */
+        private void maybeAggregateMatches() throws IOException {
+            AggregationPass.SegmentCollector collector = aggregations;
+            if (matcher != null
+                    && collector != null
+                    && new CountingPass(
+                                    hits,
+                                    collector,
+                                    postFilter == null
+                                            ? null
+                                            : postFilter.filter().getPlan(segment),
+                                    counted)
+                            .tryCollectMatches(matcher, getRemainder())) {
+                aggregations = null;
+                postFilter = null;
+                counted = true;
+                if (hasRemainder()) {
+                    openMatcher();
+                }
+            }
         }
 
         /** Counts without listing the matches if the matcher can. The ranking then reads only the competitive ones. */

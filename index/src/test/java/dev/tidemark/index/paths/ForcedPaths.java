@@ -1,10 +1,12 @@
 package dev.tidemark.index.paths;
 
+import dev.tidemark.index.combined.CombinedTerms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes a manager build paths that no search has paid for. */
@@ -24,6 +26,18 @@ public final class ForcedPaths {
 
     public static AccessPathManager createDisabledManager() {
         return createManager(0, () -> 0);
+    }
+
+    /** Credits each band of combined postings that passes {@code filter}, for {@code fieldNames} together and for each alone. */
+    public static void forceCombinedPaths(
+            AccessPathManager manager, long indexId, List<String> fieldNames, Predicate<PathKey> filter) {
+        manager.addCredits(Stream.concat(
+                        Stream.of(fieldNames), fieldNames.stream().map(List::of))
+                .flatMap(names -> IntStream.range(0, CombinedTerms.BAND_COUNT)
+                        .mapToObj(band -> PathKey.createCombined(names, band)))
+                .filter(filter)
+                .map(path -> new AccessPathManager.PathCredit(indexId, path, SAVED_NANOS))
+                .toList());
     }
 
     /** Credits each possible path of {@code fieldNames} that passes {@code filter}, and starts the builds. */

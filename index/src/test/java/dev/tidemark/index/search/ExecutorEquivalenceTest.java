@@ -140,6 +140,7 @@ class ExecutorEquivalenceTest {
                 "location",
                 StoredDocuments.CONTENT_SEQ_NO_FIELD);
         ForcedPaths.forcePaths(paths, 1, fieldNames, _ -> true);
+        ForcedPaths.forceCombinedPaths(paths, 1, RandomSearches.TEXT_FIELD_NAMES, _ -> true);
         return new SegmentCache(paths);
     }
 

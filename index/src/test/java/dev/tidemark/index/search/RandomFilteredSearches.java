@@ -45,7 +45,7 @@ final class RandomFilteredSearches {
                         .formatted(query, joinTexts(1 + random.nextInt(3), searches::createFunction));
     }
 
-    private String createFilter() {
+    String createFilter() {
         return switch (random.nextInt(14)) {
             case 0, 1 ->
                 "{'terms': {'brand': [%s]}}"
@@ -67,7 +67,7 @@ final class RandomFilteredSearches {
         return random.nextInt(4) == 0 ? searches.pickElement(EXTREME_VIEWS) : searches.pickSkewed(4000);
     }
 
-    private String createPage() {
+    String createPage() {
         String sort = "'sort': [{'%s': {'order': '%s', 'missing': %s}}%s]"
                 .formatted(
                         pickText("price", "price", "views", "created"),
@@ -81,7 +81,7 @@ final class RandomFilteredSearches {
         };
     }
 
-    private String createFacets() {
+    String createFacets() {
         String facets = """
                 'brands': {'terms': {'field': 'brand'}}, 'lowest': {'min': {'field': 'views'}},
                 'prices': {'range': {'field': 'price', 'ranges': [{'to': 10}, {'from': 10, 'to': 60}, {'from': 60}]}}""";
@@ -92,7 +92,7 @@ final class RandomFilteredSearches {
                 "'tags': {'terms': {'field': 'tags'}, 'aggs': {%s}}".formatted(facets));
     }
 
-    private String pickText(String... texts) {
+    String pickText(String... texts) {
         return searches.pickElement(List.of(texts));
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -38,6 +39,7 @@ final class RandomListings {
     private final double missingRatio;
 
     private long seqNo;
+    private Supplier<String> descriptionSuffixes = () -> "";
     private boolean hasVariedArrays;
 
     /** {@code patch} has the changes since the content position of {@code put}. */
@@ -78,6 +80,11 @@ final class RandomListings {
     /** Gives later documents 0 to 4 sizes, 0 to 5 of 150 tags, and mostly unique sellers. A single size is a scalar, which updates change. */
     void enableVariedArrays() {
         hasVariedArrays = true;
+    }
+
+    /** Appends a result of {@code supplier} to the description of each later document. */
+    void extendDescriptions(Supplier<String> supplier) {
+        descriptionSuffixes = supplier;
     }
 
     long getSeqNo() {
@@ -158,7 +165,7 @@ final class RandomListings {
         ObjectNode source = Json.MAPPER
                 .createObjectNode()
                 .put("title", values.createWords(1 + random.nextInt(8)))
-                .put("description", values.createWords(1 + random.nextInt(12)))
+                .put("description", values.createWords(1 + random.nextInt(12)) + descriptionSuffixes.get())
                 // One brand correlates with the price.
                 .put("brand", "b" + (price > 90 ? 40 : values.pickSkewed(40)))
                 .put("seller", "s" + (created / 40 + values.pickSkewed(300)) % 300)

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 
 /** Generates searches of {@link RandomShards}, as JSON with single quotes. */
 final class RandomSearches {
+    static final List<String> TEXT_FIELD_NAMES = List.of("description", "title");
+
     private static final List<String> SORTS = List.of(
             "[{'created': 'desc'}]",
             "['created']",
@@ -180,8 +182,12 @@ final class RandomSearches {
     String createWords(int wordCount) {
         return Stream.generate(() -> pickSkewed(400))
                 .limit(wordCount)
-                .map(rank -> "w".repeat(1 + rank % 7) + rank)
+                .map(RandomSearches::formatWord)
                 .collect(Collectors.joining(" "));
+    }
+
+    static String formatWord(int rank) {
+        return "w".repeat(1 + rank % 7) + rank;
     }
 
     int pickSkewed(int bound) {

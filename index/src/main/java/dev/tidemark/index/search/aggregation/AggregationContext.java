@@ -1,7 +1,9 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.index.search.execution.WordFilter;
 import java.io.IOException;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,10 @@ public interface AggregationContext {
 
     /** The filter also retains deleted documents that match. */
     CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;
+
+    /** As {@link #openFilter}, for the words in {@code column} of the segment's table. Returns null unless those decide the query. */
+    @Nullable
+    WordFilter findWordFilter(Query query, CachedSegment segment, ColumnVersion column) throws IOException;
 
     /** Reports the memory of new buckets. May block. */
     void reserveBuckets(long bucketCount);

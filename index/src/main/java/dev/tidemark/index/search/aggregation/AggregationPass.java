@@ -1,8 +1,11 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.paths.PathVersion;
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.segment.Difference;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.segment.StateKey;
@@ -33,6 +36,9 @@ public final class AggregationPass {
 
     /** Testing a changed document against the query costs at least as much as collecting this many matches. */
     private static final int MATCHES_PER_TESTED_CHANGE = 6;
+
+    /** The rows of a smaller batch are read with later ones, so that their cache misses overlap. */
+    private static final int MIN_UNBUFFERED_COUNT = 32;
 
     private final List<Aggregation> aggregations;
     private final Query query;
@@ -230,7 +236,7 @@ public final class AggregationPass {
         return totals.exportPartial(aggregations.indexOf(aggregation), complete, exhaustive);
     }
 
-    /** Takes all live matches of one segment, in ascending order. */
+    /** Takes all live matches of one segment, in ascending order between restarts. */
     public final class SegmentCollector {
         private final CachedSegment segment;
 
@@ -240,6 +246,10 @@ public final class AggregationPass {
         /** Chosen at the first block: the totals, or a tree for this segment alone. */
         private @Nullable AggregatorTree target;
 
+        // Both are null unless the first column of the rows has all that the aggregations need.
+        private @Nullable ColumnVersion wordColumn;
+        private @Nullable WordCounter wordCounter;
+
         private int blockLength;
 
         private SegmentCollector(CachedSegment segment, AggregationCache.@Nullable Key key) {
@@ -247,7 +257,38 @@ public final class AggregationPass {
             this.key = key;
         }
 
+        /**
+         * Returns the column for {@link #collectWords}, if all aggregations can count about {@code matchCount} matches from that. It must
+         * precede the first match.
+         */
+        public @Nullable ColumnVersion findWordColumn(long matchCount) throws IOException {
+            openTarget(matchCount);
+            return wordColumn;
+        }
+
+        private AggregatorTree openTarget(long matchCount) throws IOException {
+            AggregatorTree tree =
+                    key != null && matchCount >= MIN_CACHED_MATCH_COUNT ? totals.createEmptyCopy() : totals;
+            target = tree;
+            PathVersion paths = matchCount < block.length ? null : segment.findPaths();
+            if (paths != null) {
+                ColumnVersion column = paths.getRows().columns().getFirst();
+                wordCounter = tree.openWordCounter(segment, column, matchCount);
+                wordColumn = wordCounter == null ? null : column;
+            }
+            return tree;
+        }
+
+        /** Takes matches in any order, as their words in the result of {@link #findWordColumn}. */
+        public void collectWords(long[] words, int count) throws IOException {
+            Objects.requireNonNull(wordCounter).countWords(words, count);
+        }
+
         public void collectDocuments(int[] docIds, int count) throws IOException {
+            if (wordColumn != null && count >= MIN_UNBUFFERED_COUNT) {
+                countWords(wordColumn, docIds, count);
+                return;
+            }
             for (int start = 0; start < count; ) {
                 int length = Math.min(count - start, block.length - blockLength);
                 System.arraycopy(docIds, start, block, blockLength, length);
@@ -259,15 +300,38 @@ public final class AggregationPass {
             }
         }
 
+        private void countWords(ColumnVersion column, int[] docIds, int count) throws IOException {
+            Workspace workspace = Workspace.getCurrent();
+            long[] words = workspace.longs.acquireElement();
+            workspace.readWords(column, docIds, count, words);
+            collectWords(words, count);
+            workspace.longs.releaseElement();
+        }
+
         private void flushBlock() throws IOException {
-            if (target == null) {
-                long expectedMatchCount = RowBlock.estimateMatchCount(block, blockLength, segment.getMaxDoc());
-                target = key != null && blockLength == block.length && expectedMatchCount >= MIN_CACHED_MATCH_COUNT
-                        ? totals.createEmptyCopy()
-                        : totals;
+            AggregatorTree tree = target;
+            if (tree == null) {
+                tree = openTarget(
+                        blockLength < block.length
+                                ? blockLength
+                                : RowBlock.estimateMatchCount(block, blockLength, segment.getMaxDoc()));
             }
-            target.collectBlock(segment, block, blockLength);
+            if (wordColumn == null) {
+                tree.collectBlock(segment, block, blockLength);
+            } else {
+                countWords(wordColumn, block, blockLength);
+            }
             blockLength = 0;
+        }
+
+        /** Lets the doc ids start anew. */
+        public void restartSegment() throws IOException {
+            if (blockLength > 0) {
+                flushBlock();
+            }
+            if (target != null && wordCounter == null) {
+                target.finishSegment();
+            }
         }
 
         /** Must follow the last match. */

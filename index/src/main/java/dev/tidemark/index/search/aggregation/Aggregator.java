@@ -1,8 +1,11 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.query.aggregation.PartialAggregate;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,35 @@ sealed interface Aggregator permits MetricAggregator, CountAggregator, BucketAgg
      */
     void collectBlock(CachedSegment segment, int[] docIds, int @Nullable [] parents, int count) throws IOException;
 
-    /** Must follow the last block of a segment. */
+    /**
+     * Returns a counter that replaces {@link #collectBlock} for about {@code matchCount} documents of {@code segment}, if the words in
+     * {@code column} of its table are all that this aggregator needs. It must precede the segment's first block.
+     */
+    default @Nullable WordCounter openWordCounter(CachedSegment segment, ColumnVersion column, long matchCount)
+            throws IOException {
+        return null;
+    }
+
+    /** As {@link #openWordCounter}, for all of {@code aggregators}. */
+    static @Nullable WordCounter openWordCounters(
+            List<Aggregator> aggregators, CachedSegment segment, ColumnVersion column, long matchCount)
+            throws IOException {
+        List<WordCounter> counters = new ArrayList<>(aggregators.size());
+        for (Aggregator aggregator : aggregators) {
+            WordCounter counter = aggregator.openWordCounter(segment, column, matchCount);
+            if (counter == null) {
+                return null;
+            }
+            counters.add(counter);
+        }
+        return (words, count) -> {
+            for (WordCounter counter : counters) {
+                counter.countWords(words, count);
+            }
+        };
+    }
+
+    /** Must follow the last block of a segment. Its doc ids may then start anew. */
     void finishSegment() throws IOException;
 
     /** This and the next two methods need {@link Aggregation#isCacheable}. */

@@ -1,6 +1,9 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.AccessMethod;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.query.aggregation.Aggregation;
 import dev.tidemark.query.aggregation.BucketAggregation;
 import dev.tidemark.query.aggregation.BucketBudget;
@@ -63,6 +66,20 @@ final class AggregatorTree {
             aggregator.collectBlock(segment, docIds, null, count);
         }
         docCount += count;
+    }
+
+    /** See {@link Aggregator#openWordCounter}. */
+    @Nullable
+    WordCounter openWordCounter(CachedSegment segment, ColumnVersion column, long matchCount) throws IOException {
+        WordCounter counter = Aggregator.openWordCounters(aggregators, segment, column, matchCount);
+        if (counter == null) {
+            return null;
+        }
+        Workspace.getCurrent().usedMethods.add(AccessMethod.WORD_COUNTERS);
+        return (words, count) -> {
+            counter.countWords(words, count);
+            docCount += count;
+        };
     }
 
     void finishSegment() throws IOException {

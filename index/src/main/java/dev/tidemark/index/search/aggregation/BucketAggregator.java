@@ -1,6 +1,9 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.WordFilter;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.query.aggregation.BucketAggregation;
 import dev.tidemark.query.aggregation.Buckets;
 import dev.tidemark.query.aggregation.PartialAggregate;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts documents by parent bucket and key, and passes them to the sub-aggregations with their buckets' ordinals. */
 final class BucketAggregator implements Aggregator {
+    private static final long[] ONLY_KEY = {0};
+
     private final BucketAggregation aggregation;
     private final KeySource keySource;
     private final AggregatorTree tree;
@@ -65,6 +70,39 @@ final class BucketAggregator implements Aggregator {
         blockParents = parents;
         reader.readKeys(docIds, count, keys);
         keys.flushValues();
+    }
+
+    @Override
+    public @Nullable WordCounter openWordCounter(CachedSegment wordSegment, ColumnVersion column, long matchCount)
+            throws IOException {
+        WordFilter filter = keySource.findWordFilter(wordSegment, column);
+        if (filter != null) {
+            WordCounter childCounter = Aggregator.openWordCounters(children, wordSegment, column, matchCount);
+            return childCounter == null
+                    ? null
+                    : (words, count) -> countFilteredWords(words, count, filter, childCounter);
+        }
+        if (!children.isEmpty()) {
+            return null;
+        }
+        reader = keySource.openSegment(wordSegment);
+        counter = reader.createCounter(matchCount);
+        return counter == null ? null : counter.findWordCounter(column);
+    }
+
+    /** Only parent 0 reaches a filter with a counter, so its only bucket is 0 too. */
+    private void countFilteredWords(long[] words, int count, WordFilter filter, WordCounter childCounter)
+            throws IOException {
+        Workspace.Pool<long[]> arrays = Workspace.getCurrent().longs;
+        long[] matches = arrays.acquireElement();
+        System.arraycopy(words, 0, matches, 0, count);
+        int matchCount = filter.retainWords(matches, count);
+        if (matchCount > 0) {
+            assignOrdinals(null, ONLY_KEY, 1, ordinals);
+            docCounts[0] += matchCount;
+            childCounter.countWords(matches, matchCount);
+        }
+        arrays.releaseElement();
     }
 
     private void consumeKeys() throws IOException {

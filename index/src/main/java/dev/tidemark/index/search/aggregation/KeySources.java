@@ -1,5 +1,8 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.rows.ColumnVersion;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.WordFilter;
 import dev.tidemark.query.aggregation.BucketAggregation;
 import dev.tidemark.query.aggregation.DateHistogramAggregation;
 import dev.tidemark.query.aggregation.FiltersAggregation;
@@ -10,6 +13,7 @@ import dev.tidemark.query.aggregation.SingleBucketAggregation;
 import dev.tidemark.query.aggregation.TermsAggregation;
 import dev.tidemark.query.dsl.MatchFields;
 import dev.tidemark.query.dsl.ShardDependentQuery;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -60,10 +64,18 @@ final class KeySources {
     private KeySource createSingleKey(JsonNode filter) {
         Query query = parseFilter(filter);
         int[] buffer = RowFilter.createBuffer();
-        return segment -> {
-            RowFilter rowFilter = new RowFilter(context.openFilter(query, segment), buffer);
-            // No one else writes the keys' values, so they stay 0.
-            return (docIds, count, keys) -> keys.count = rowFilter.selectRows(docIds, count, keys.rows);
+        return new KeySource() {
+            @Override
+            public KeyReader openSegment(CachedSegment segment) throws IOException {
+                RowFilter rowFilter = new RowFilter(context.openFilter(query, segment), buffer);
+                // No one else writes the keys' values, so they stay 0.
+                return (docIds, count, keys) -> keys.count = rowFilter.selectRows(docIds, count, keys.rows);
+            }
+
+            @Override
+            public @Nullable WordFilter findWordFilter(CachedSegment segment, ColumnVersion column) throws IOException {
+                return context.findWordFilter(query, segment, column);
+            }
         };
     }
 

@@ -1,7 +1,10 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.rows.WordReader;
+import dev.tidemark.index.search.execution.WordBatches;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts one segment's documents by term ordinal, so that an ordinal becomes a bucket once, and not for each document. Not
@@ -35,13 +38,22 @@ final class OrdinalCounter implements KeyCounter {
         source.addCounts(docIds, count, buffer, counts);
     }
 
-    static Source createSource(Column ordinals) {
-        return (docIds, count, buffer, counts) -> {
-            ordinals.readValues(docIds, count, -1, buffer);
-            for (int i = 0; i < count; i++) {
-                counts[(int) buffer[i] + 1]++;
-            }
-        };
+    @Override
+    public @Nullable WordCounter findWordCounter(WordReader words) {
+        return source instanceof ColumnSource(Column ordinals)
+                        && ordinals.getWords().getSource().equals(words)
+                ? (batch, count) ->
+                        WordBatches.countCodes(batch, count, ordinals.getCodec().getField(), counts)
+                : null;
+    }
+
+    /** Each code of {@code ordinals} must be one more than its ordinal. */
+    record ColumnSource(Column ordinals) implements Source {
+        @Override
+        public void addCounts(int[] docIds, int count, long[] buffer, int[] counts) {
+            ordinals.getWords().readValues(docIds, count, buffer);
+            WordBatches.countCodes(buffer, count, ordinals.getCodec().getField(), counts);
+        }
     }
 
     @Override

@@ -1,47 +1,61 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.paths.FieldCodec;
+import dev.tidemark.index.rows.WordReader;
+import dev.tidemark.index.search.execution.WordBatches;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the values in each of a few ranges, which may overlap, with one vectorized pass for each. Not thread-safe. */
 final class RangeCounter implements KeyCounter {
     private final Column column;
     private final int[] keys;
-    private final long[] minima;
-    private final long[] maxima;
+
+    /** An element is null if no document is in the range. */
+    private final FieldCodec.@Nullable CodeRange[] ranges;
+
     private final int[] counts;
 
-    /** {@code column} is dense. The range with {@code keys[i]} includes {@code minima[i]} and {@code maxima[i]}. */
-    RangeCounter(Column column, int[] keys, long[] minima, long[] maxima) {
+    private RangeCounter(Column column, int[] keys, FieldCodec.@Nullable CodeRange[] ranges) {
         this.column = column;
         this.keys = keys;
-        this.minima = minima;
-        this.maxima = maxima;
+        this.ranges = ranges;
         counts = new int[keys.length];
     }
 
-    /** Returns whether every document has a value, and the difference of any two fits in a long. */
-    static boolean supportsColumn(Column column) {
-        return column.isDense()
-                && column.getCodec().getMaximum() - column.getCodec().getMinimum() >= 0;
+    /** The range with {@code keys[i]} includes {@code minima[i]} and {@code maxima[i]}. Returns null unless the codes decide each range. */
+    static @Nullable RangeCounter createCounter(Column column, int[] keys, long[] minima, long[] maxima) {
+        FieldCodec.@Nullable CodeRange[] ranges = new FieldCodec.CodeRange[keys.length];
+        for (int i = 0; i < ranges.length; i++) {
+            FieldCodec.CodeRange codes = column.getCodec().findCodeRange(minima[i], maxima[i]);
+            if (codes != null && !codes.exact()) {
+                return null;
+            }
+            ranges[i] = codes;
+        }
+        return new RangeCounter(column, keys, ranges);
     }
 
     @Override
     public void countDocuments(int[] docIds, int count, long[] buffer) {
-        column.readValues(docIds, count, 0, buffer);
-        for (int range = 0; range < counts.length; range++) {
-            long minimum = Math.max(minima[range], column.getCodec().getMinimum());
-            long maximum = Math.min(maxima[range], column.getCodec().getMaximum());
-            counts[range] += minimum > maximum ? 0 : count - countValuesOutside(buffer, count, minimum, maximum);
-        }
+        column.getWords().readValues(docIds, count, buffer);
+        countWords(buffer, count);
     }
 
-    private static int countValuesOutside(long[] values, int count, long minimum, long maximum) {
-        long outsideCount = 0;
-        for (int i = 0; i < count; i++) {
-            outsideCount += ((values[i] - minimum) | (maximum - values[i])) >>> (Long.SIZE - 1);
+    @Override
+    public @Nullable WordCounter findWordCounter(WordReader words) {
+        return column.getWords().getSource().equals(words) ? this::countWords : null;
+    }
+
+    private void countWords(long[] words, int count) {
+        for (int i = 0; i < counts.length; i++) {
+            FieldCodec.CodeRange codes = ranges[i];
+            if (codes != null) {
+                counts[i] += WordBatches.countCodeRange(
+                        words, count, column.getCodec().getField(), codes.lowest(), codes.highest());
+            }
         }
-        return (int) outsideCount;
     }
 
     @Override

@@ -96,9 +96,9 @@ final class RangeKeys implements KeySource {
             public @Nullable KeyCounter createCounter(long matchCount) {
                 Column column = reader.getColumn();
                 return column != null
-                                && RangeCounter.supportsColumn(column)
+                                && (column.isDense() || input.missingValue() == null)
                                 && rangeKeys.length <= MAX_SCANNED_RANGE_COUNT
-                        ? new RangeCounter(column, rangeKeys, minima, maxima)
+                        ? RangeCounter.createCounter(column, rangeKeys, minima, maxima)
                         : null;
             }
         };

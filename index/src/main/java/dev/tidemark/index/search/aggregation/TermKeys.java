@@ -90,11 +90,12 @@ final class TermKeys implements KeySource {
                 public @Nullable KeyCounter createCounter(long matchCount) {
                     int termCount = dictionary.numbers.length;
                     return column != null
+                                    && column.getCodec().getBase() == -1
                                     && missingKey == null
                                     && termCount > 0
-                                    && termCount <= Math.min(MAX_COUNTED_TERM_COUNT, matchCount / 2)
+                                    && termCount <= Math.min(MAX_COUNTED_TERM_COUNT, 2 * matchCount)
                             ? new OrdinalCounter(
-                                    OrdinalCounter.createSource(column), termCount, dictionary::convertOrdinals)
+                                    new OrdinalCounter.ColumnSource(column), termCount, dictionary::convertOrdinals)
                             : null;
                 }
             };

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.combined.CombinedTerms;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.paths.Column;
 import dev.tidemark.index.paths.DerivedFields;
@@ -138,6 +139,17 @@ public final class CachedSegment {
     public @Nullable PathVersion findPaths() {
         PathHandle handle = findPathHandle();
         return handle == null ? null : handle.findVersion();
+    }
+
+    /** See {@link PathHandle#getRarePostingCount}. */
+    public int getRarePostingCount() {
+        PathHandle handle = pathHandle;
+        return handle == null ? -1 : handle.getRarePostingCount();
+    }
+
+    public @Nullable CombinedTerms findCombinedTerms(PathKey path) {
+        PathHandle handle = findPathHandle();
+        return handle == null ? null : handle.findCombinedTerms(path);
     }
 
     /** Records that {@code path} has saved this search {@code savedNanos} in this segment, or would have. */

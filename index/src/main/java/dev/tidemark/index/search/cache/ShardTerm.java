@@ -47,6 +47,21 @@ public final class ShardTerm {
         positions = new Position[field.terms.length];
     }
 
+    public BytesRef getBytes() {
+        return term.bytes();
+    }
+
+    /** Returns whether some segment is large enough for combined postings, and has frequencies for the field. */
+    public boolean mayHaveCombinedPostings() {
+        for (CachedSegment segment : shard.getSegments()) {
+            MappedTerms terms = field.mappedTerms[segment.getIndex()];
+            if (terms != null && segment.getRarePostingCount() >= 0) {
+                return terms.hasFreqs();
+            }
+        }
+        return false;
+    }
+
     public String getFieldName() {
         return term.field();
     }

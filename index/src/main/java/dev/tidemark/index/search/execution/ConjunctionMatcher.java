@@ -1,7 +1,10 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Documents that match all clauses. The cheapest clause leads, and the others test its batches. */
@@ -23,6 +26,9 @@ final class ConjunctionMatcher extends Matcher {
     private Matcher lead;
 
     private boolean omitsDeletedDocuments;
+
+    /** Null unless the first clause applies this one while it leads. */
+    private @Nullable Matcher delegatedRows;
 
     private ConjunctionMatcher(Matcher[] clauses, Matcher cheapest, int start, int end) {
         super(cheapest.workspace, Math.min(cheapest.getCost(), end - start));
@@ -107,9 +113,12 @@ final class ConjunctionMatcher extends Matcher {
     public double planLead(DocRange range, long neededMatchCount) throws IOException {
         int maxDoc = range.segment().getMaxDoc();
         double readRatio = estimateReadRatio(range, neededMatchCount);
-        double firstNanos = Math.min(clauses[0].getCost(), maxDoc) * readRatio * clauses[0].estimateCandidateNanos();
         RowMatcher rows = findRows(clauses);
+        double firstNanos = Math.min(clauses[0].getCost(), maxDoc)
+                * readRatio
+                * (rows == null ? clauses[0].estimateCandidateNanos() : clauses[0].estimateCandidateNanos(rows));
         if (rows == null || readRatio == 0) {
+            omitsDeletedDocuments = rows == null && clauses[0].tryFilterRows(readRatio, null);
             return firstNanos;
         }
         double testNanos =
@@ -117,7 +126,10 @@ final class ConjunctionMatcher extends Matcher {
         double rivalNanos = rows.equals(clauses[0]) ? Double.POSITIVE_INFINITY : firstNanos;
         double rowNanos = testNanos + rows.chooseSource(clipRange(range), readRatio, rivalNanos - testNanos);
         lead = rowNanos < rivalNanos ? rows : clauses[0];
-        omitsDeletedDocuments = lead.equals(rows) || rows.planTests(estimateCandidateCount(rows, maxDoc), true);
+        delegatedRows = !lead.equals(rows) && lead.tryFilterRows(readRatio, rows) ? rows : null;
+        omitsDeletedDocuments = lead.equals(rows)
+                || delegatedRows != null
+                || rows.planTests(estimateCandidateCount(rows, maxDoc), true);
         return Math.min(rowNanos, rivalNanos);
     }
 
@@ -146,14 +158,75 @@ final class ConjunctionMatcher extends Matcher {
 
     @Override
     public int countLiveMatches(DocRange range, long limit) throws IOException {
-        return clauses.length == 1 && start < range.end() && range.start() < end
+        if (start >= range.end() || range.start() >= end) {
+            return -1;
+        }
+        return clauses.length == 1
                 ? lead.countLiveMatches(clipRange(range), limit)
-                : -1;
+                : super.countLiveMatches(range, limit);
+    }
+
+    @Override
+    boolean isStateless() {
+        return Stream.of(clauses).allMatch(Matcher::isStateless);
+    }
+
+    /** The other clauses test each partition from its start. */
+    @Override
+    public List<Lead> listPartitions() throws IOException {
+        if (!lead.equals(clauses[0]) && clauses[0].getCost() < VERIFICATION_COST) {
+            // The ranking would probe the postings for most rows again.
+            return List.of();
+        }
+        List<Lead> partitions = lead.listPartitions();
+        for (int i = 0; i < clauses.length && partitions.size() > 1; i++) {
+            if (!isAppliedBy(lead, clauses[i]) && !clauses[i].isStateless()) {
+                return List.of();
+            }
+        }
+        return partitions.stream().<Lead>map(Partition::new).toList();
+    }
+
+    private final class Partition implements Lead {
+        private final Lead source;
+
+        Partition(Lead source) {
+            this.source = source;
+        }
+
+        @Override
+        public int findWindowEnd(int from, int maxCount) throws IOException {
+            return findSourceWindowEnd(source, from, maxCount);
+        }
+
+        @Override
+        public int tryReadWords(int from, int to, ColumnVersion column, long[] words) throws IOException {
+            for (Matcher clause : clauses) {
+                if (!isAppliedBy(lead, clause)) {
+                    return -1;
+                }
+            }
+            return from >= end || to <= start
+                    ? 0
+                    : source.tryReadWords(Math.max(from, start), Math.min(to, end), column, words);
+        }
+
+        @Override
+        public int readMatches(int from, int to, int[] docIds) throws IOException {
+            return from >= end || to <= start
+                    ? 0
+                    : testClauses(
+                            0, lead, docIds, source.readMatches(Math.max(from, start), Math.min(to, end), docIds));
+        }
     }
 
     @Override
     public int findWindowEnd(int from, int maxCount) throws IOException {
-        int windowEnd = from >= end ? end : lead.findWindowEnd(Math.max(from, start), maxCount);
+        return findSourceWindowEnd(lead, from, maxCount);
+    }
+
+    private int findSourceWindowEnd(Lead source, int from, int maxCount) throws IOException {
+        int windowEnd = from >= end ? end : source.findWindowEnd(Math.max(from, start), maxCount);
         return windowEnd >= end ? Integer.MAX_VALUE : windowEnd;
     }
 
@@ -194,12 +267,17 @@ final class ConjunctionMatcher extends Matcher {
                 inside ? count : new IntervalMatcher(workspace, start, end).retainMatches(docIds, count));
     }
 
-    private int testClauses(int firstClause, Matcher skippedClause, int[] docIds, int count) throws IOException {
+    /** Returns whether the documents that {@code source} lists are known to match {@code clause}. */
+    private boolean isAppliedBy(Matcher source, Matcher clause) {
+        return clause.equals(source) || (clause.equals(delegatedRows) && source.equals(lead));
+    }
+
+    private int testClauses(int firstClause, Matcher source, int[] docIds, int count) throws IOException {
         int retainedCount = count;
         for (int i = firstClause; i < clauses.length && retainedCount > 0; i++) {
             workspace.maybeCheckDeadline();
             retainedCount =
-                    clauses[i].equals(skippedClause) ? retainedCount : clauses[i].retainMatches(docIds, retainedCount);
+                    isAppliedBy(source, clauses[i]) ? retainedCount : clauses[i].retainMatches(docIds, retainedCount);
         }
         return retainedCount;
     }

@@ -8,6 +8,9 @@ public final class Costs {
     /** Testing one posting against a minimum score, which most fail. */
     static final double PRUNED_CANDIDATE_NANOS = 2;
 
+    /** Reading one doc id from combined postings, and testing the row beside it or probing a filter. */
+    static final double FILTERED_CANDIDATE_NANOS = 1;
+
     /** Testing one word of a row that follows the previous one. */
     public static final double ROW_SCAN_NANOS = 0.5;
 

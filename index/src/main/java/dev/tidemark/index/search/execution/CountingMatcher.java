@@ -21,6 +21,11 @@ class CountingMatcher extends Matcher {
     }
 
     @Override
+    final boolean isStateless() {
+        return clauses.stream().allMatch(Matcher::isStateless);
+    }
+
+    @Override
     public final int retainMatches(int[] docIds, int count) throws IOException {
         int[] clauseCounts = countClauses(docIds, count);
         for (int i = 0; i < count; i++) {

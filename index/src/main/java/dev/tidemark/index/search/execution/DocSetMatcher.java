@@ -138,6 +138,49 @@ final class DocSetMatcher extends Matcher {
     }
 
     @Override
+    boolean isStateless() {
+        return true;
+    }
+
+    /** Few of a sorted array's documents are in a batch, so the negation moves the runs between them. */
+    @Override
+    Matcher negateMatcher() {
+        return bits != null
+                ? super.negateMatcher()
+                : new Matcher(workspace, VERIFICATION_COST - 1) {
+                    @Override
+                    boolean isStateless() {
+                        return true;
+                    }
+
+                    @Override
+                    public int retainMatches(int[] docIds, int count) {
+                        return removeSortedIds(docIds, count);
+                    }
+                };
+    }
+
+    private int removeSortedIds(int[] docIds, int count) {
+        int retainedCount = 0;
+        int start = 0;
+        for (int i = findCeilingIndex(sortedIds, size, docIds[0]);
+                i < size && start < count && sortedIds[i] <= docIds[count - 1];
+                i++) {
+            // The moved runs are below the remaining doc ids, which is all that the search needs.
+            int index = findFloorIndex(docIds, count, sortedIds[i]);
+            if (docIds[index] == sortedIds[i]) {
+                System.arraycopy(docIds, start, docIds, retainedCount, index - start);
+                retainedCount += index - start;
+                start = index + 1;
+            }
+        }
+        if (start > 0) {
+            System.arraycopy(docIds, start, docIds, retainedCount, count - start);
+        }
+        return retainedCount + count - start;
+    }
+
+    @Override
     boolean canMarkMatches() {
         return true;
     }

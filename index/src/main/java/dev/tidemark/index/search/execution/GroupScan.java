@@ -16,7 +16,7 @@ final class GroupScan implements Lead {
     private final List<Group> groups = new ArrayList<>(4);
 
     /** The slots of a slice that have not been read. */
-    private final class Group {
+    private final class Group implements Lead {
         private final int end;
         private final double rowShare;
         private int start;
@@ -34,11 +34,31 @@ final class GroupScan implements Lead {
             rowShare = (double) (end - start) / copy.rowCount();
         }
 
-        int findWindowEnd(int from, int maxCount) {
+        @Override
+        public int readMatches(int from, int to, int[] docIds) {
+            int[] slots = workspace.ints.acquireElement();
+            int startSlot = advanceTo(from);
+            int count = filter.scanDocuments(startSlot, advanceTo(to) - startSlot, slots, docIds);
+            workspace.rowBatch.addDocuments(rows, copy, docIds, slots, count);
+            workspace.ints.releaseElement();
+            return count;
+        }
+
+        @Override
+        public int findWindowEnd(int from, int maxCount) {
             advanceTo(from);
             windowEndSlot = Math.min(end, start + maxCount);
             windowEnd = windowEndSlot == end ? Integer.MAX_VALUE : (int) slotDocIds.readValue(windowEndSlot);
             return windowEnd;
+        }
+
+        @Override
+        public int tryReadWords(int from, int to, ColumnVersion column, long[] words) {
+            if (!filter.testsOnly(column)) {
+                return -1;
+            }
+            int startSlot = advanceTo(from);
+            return filter.scanWords(startSlot, advanceTo(to) - startSlot, words);
         }
 
         /** Skips the slots with a doc id below {@code docId}, and returns the next slot. */
@@ -91,6 +111,9 @@ final class GroupScan implements Lead {
 
     @Override
     public int readMatches(int from, int to, int[] docIds) {
+        if (groups.size() == 1) {
+            return groups.getFirst().readMatches(from, to, docIds);
+        }
         int[] slots = workspace.ints.acquireElement();
         long[] entries = workspace.longs.acquireElement();
         int count = 0;
@@ -98,19 +121,22 @@ final class GroupScan implements Lead {
             int start = group.advanceTo(from);
             int matchCount = filter.scanSlots(start, group.advanceTo(to) - start, slots);
             filter.readDocIds(slots, matchCount, docIds);
-            for (int i = 0; i < matchCount && groups.size() > 1; i++) {
+            for (int i = 0; i < matchCount; i++) {
                 entries[count + i] = SlotEntries.encodeEntry(docIds[i], slots[i]);
             }
             count += matchCount;
         }
-        if (groups.size() > 1) {
-            SlotEntries.sortEntries(workspace, entries, count, from, to);
-            SlotEntries.decodeEntries(entries, 0, count, docIds, slots);
-        }
+        SlotEntries.sortEntries(workspace, entries, count, from, to);
+        SlotEntries.decodeEntries(entries, 0, count, docIds, slots);
         workspace.rowBatch.addDocuments(rows, copy, docIds, slots, count);
         workspace.longs.releaseElement();
         workspace.ints.releaseElement();
         return count;
+    }
+
+    @Override
+    public List<Lead> listPartitions() {
+        return List.copyOf(groups);
     }
 
     @Override

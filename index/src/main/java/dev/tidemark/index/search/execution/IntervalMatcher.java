@@ -27,6 +27,11 @@ final class IntervalMatcher extends Matcher {
     }
 
     @Override
+    boolean isStateless() {
+        return true;
+    }
+
+    @Override
     int getStart() {
         return start;
     }

@@ -1,6 +1,8 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import java.io.IOException;
+import java.util.List;
 
 /** Lists documents of one segment, window by window. Doc ids ascend within and across calls. It may omit deleted documents. */
 public interface Lead {
@@ -17,6 +19,22 @@ public interface Lead {
      * in the segment, and is no wider than one from {@link #findWindowEnd} or than {@link Workspace#BATCH_SIZE}.
      */
     int readMatches(int from, int to, int[] docIds) throws IOException;
+
+    /**
+     * As {@link #readMatches} without deleted documents, but it reads their words in {@code column} of the table. Returns -1, and has
+     * no effect, unless it can do so without their doc ids.
+     */
+    default int tryReadWords(int from, int to, ColumnVersion column, long[] words) throws IOException {
+        return -1;
+    }
+
+    /**
+     * Returns leads that together list each match once, for a reader that needs no order among them. A read of one invalidates this lead.
+     * Returns none unless reading them is much cheaper than reading and ranking the matches in order.
+     */
+    default List<Lead> listPartitions() throws IOException {
+        return List.of();
+    }
 
     /**
      * Returns the number of live matches in {@code range}, or at least {@code limit} of them, after which no call is valid.

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.query.dsl.NumericRange;
 import java.io.IOException;
@@ -20,6 +21,9 @@ public abstract class Matcher implements Lead {
     static final long ROW_TEST_RANK = COLUMN_TEST_COST - 1;
     static final long SCORE_TEST_COST = VERIFICATION_COST + 1;
 
+    /** Reading fewer matches costs less than opening a matcher again. */
+    static final int MIN_COUNTED_MATCH_COUNT = 512;
+
     final Workspace workspace;
     private final long cost;
 
@@ -36,6 +40,11 @@ public abstract class Matcher implements Lead {
     /** Estimates the time for each unit of {@link #getCost} when this matcher leads. */
     double estimateCandidateNanos() {
         return Costs.CANDIDATE_NANOS;
+    }
+
+    /** As {@link #estimateCandidateNanos()}, with the test of {@code rows}. */
+    double estimateCandidateNanos(RowMatcher rows) {
+        return estimateCandidateNanos();
     }
 
     /** Orders the matchers that test a batch. */
@@ -84,6 +93,30 @@ public abstract class Matcher implements Lead {
     public final int readLiveMatches(CachedSegment segment, int from, int to, int[] docIds) throws IOException {
         int count = readMatches(from, to, docIds);
         return omitsDeletedDocuments() ? count : segment.retainLiveDocuments(docIds, count);
+    }
+
+    /** Returns whether the batches that it tests may come in any order. */
+    boolean isStateless() {
+        return false;
+    }
+
+    /**
+     * Returns whether this matcher, as the lead through a share {@code readRatio} of the segment, now lists only the live documents that
+     * match {@code rows}. It does if it has their rows at hand.
+     */
+    boolean tryFilterRows(double readRatio, @Nullable RowMatcher rows) throws IOException {
+        return false;
+    }
+
+    /** Returns this matcher as a test of the words in {@code column} of the table, if those decide it. */
+    public @Nullable WordFilter findWordFilter(ColumnVersion column) {
+        return null;
+    }
+
+    @Override
+    public int countLiveMatches(DocRange range, long limit) throws IOException {
+        UnorderedScan scan = UnorderedScan.openScan(this, range);
+        return scan == null ? -1 : scan.countMatches(limit);
     }
 
     /** Returns a matcher of the other documents. This matcher must not be used afterwards. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
@@ -73,19 +74,19 @@ public final class QueryPlanner {
         return switch (query) {
             case TermQuery term ->
                 scored
-                        ? createScoredTerm(term.getTerm(), () -> scoring.boost() * searcher.computeIdf(term.getTerm()))
+                        ? wrapTerm(createScoredTerm(
+                                term.getTerm(), () -> scoring.boost() * searcher.computeIdf(term.getTerm())))
                         : KeywordPlan.wrapPlan(
                                 searcher,
                                 new TermSet(
                                         term.getTerm().field(), term.getTerm().bytes()),
-                                new TermPlan(searcher.findTerm(term.getTerm()), null));
+                                wrapTerm(new TermPlan(searcher.findTerm(term.getTerm()), null)));
             case BoostQuery boosted ->
                 compileQuery(
                         boosted.getQuery(), new Scoring(checkWeight(boosted.getBoost() * scoring.boost()), scored));
             case BooleanQuery bool -> compileBoolean(bool, scoring);
             case DisjunctionMaxQuery best ->
-                new DisjunctionPlan(
-                        compileQueries(best.getDisjuncts(), scoring), 1, best.getTieBreakerMultiplier(), scored);
+                createMaximum(compileQueries(best.getDisjuncts(), scoring), best.getTieBreakerMultiplier(), scored);
             case ConstantScoreQuery constant -> {
                 Plan filter = compileQuery(constant.getQuery(), Scoring.NONE);
                 yield scored ? new ConstantPlan(filter, constantScore) : filter;
@@ -136,9 +137,7 @@ public final class QueryPlanner {
     /** The boosts need the live documents of each term counted, so they are computed only once a match is scored. */
     private Plan compileCrossFieldWord(Query query, Scoring scoring) throws IOException {
         CrossFieldTerms word = Objects.requireNonNull(ShardDependentQuery.findCrossFieldTerms(query));
-        if (!scoring.needed()) {
-            return createDisjunction(compileTerms(word.terms()), 1, false);
-        }
+
         List<Plan> terms = new ArrayList<>(word.terms().size());
         var boosts = new Object() {
             private float @Nullable [] values;
@@ -150,9 +149,21 @@ public final class QueryPlanner {
         };
         for (Term term : word.terms()) {
             int index = terms.size();
-            terms.add(createScoredTerm(term, () -> boosts.getBoost(index) * searcher.computeIdf(term)));
+            terms.add(wrapTerm(
+                    scoring.needed()
+                            ? createScoredTerm(term, () -> boosts.getBoost(index) * searcher.computeIdf(term))
+                            : new TermPlan(searcher.findTerm(term), null)));
         }
-        return terms.size() == 1 ? terms.getFirst() : new DisjunctionPlan(terms, 1, word.tieBreaker(), true);
+        return terms.size() == 1 ? terms.getFirst() : createMaximum(terms, word.tieBreaker(), scoring.needed());
+    }
+
+    private static Plan wrapTerm(TermPlan term) {
+        return term.getTerm().mayHaveCombinedPostings() ? TextShape.wrapTerm(term) : term;
+    }
+
+    private static Plan createMaximum(List<Plan> clauses, float tieBreaker, boolean scored) {
+        Function<List<Plan>, Plan> factory = plans -> new DisjunctionPlan(plans, 1, tieBreaker, scored);
+        return tieBreaker == 0 || !scored ? TextShape.createMaximum(clauses, factory) : factory.apply(clauses);
     }
 
     private List<Plan> compileQueries(Collection<Query> queries, Scoring scoring) throws IOException {
@@ -248,15 +259,19 @@ public final class QueryPlanner {
         } else if (scoring.needed() && !optional.isEmpty()) {
             addition = createDisjunction(compileQueries(optional, scoring), 1, true);
         }
-        return required.size() == 1 && addition == null && prohibited.isEmpty()
+        if (addition != null || !prohibited.isEmpty()) {
+            return new BooleanPlan(required, addition, prohibited);
+        }
+        return required.size() == 1
                 ? required.getFirst()
-                : new BooleanPlan(required, addition, prohibited);
+                : TextShape.createSum(required, required.size(), plans -> new BooleanPlan(plans, null, List.of()));
     }
 
     private static Plan createDisjunction(List<Plan> clauses, int minClauseCount, boolean scored) {
         return clauses.size() == 1 && minClauseCount == 1
                 ? clauses.getFirst()
-                : new DisjunctionPlan(clauses, minClauseCount, 1, scored);
+                : TextShape.createSum(
+                        clauses, minClauseCount, plans -> new DisjunctionPlan(plans, minClauseCount, 1, scored));
     }
 
     private Plan compileFunctions(FunctionScoreQuery query, Scoring scoring) throws IOException {

@@ -25,6 +25,7 @@ final class RowBatch {
     /** A read from the table costs about as much as passing over this many listed documents. */
     private static final int MAX_LISTED_PER_READ = 6;
 
+    final RecentWords recentWords = new RecentWords();
     private final Set<AccessMethod> usedMethods;
     private final int[] docIds = new int[4 * Workspace.BATCH_SIZE];
     private final int[] slots = new int[docIds.length];
@@ -48,7 +49,8 @@ final class RowBatch {
             return;
         }
         if (!isCurrent(source) || docIds[count - 1] >= addedDocIds[0]) {
-            clearDocuments();
+            count = 0;
+            foundCount = 0;
             rows = sourceRows;
             copy = source;
         } else if (count + addedCount > docIds.length) {
@@ -72,6 +74,7 @@ final class RowBatch {
 
     /** Must follow each search, because a version of the rows keeps the undo sets of all later ticks reachable. */
     void clearDocuments() {
+        recentWords.clearWords();
         rows = null;
         copy = null;
         count = 0;
@@ -82,6 +85,11 @@ final class RowBatch {
     Column wrapColumn(CachedSegment segment, String fieldName, Column column) {
         WordReader tableWords = column.getWords();
         return column.replaceWords(new WordReader() {
+            @Override
+            public WordReader getSource() {
+                return tableWords;
+            }
+
             @Override
             public long readValue(int docId) {
                 ColumnVersion copiedWords = foundCount == 0 ? null : findCopiedWords(findColumnIndex(tableWords));
@@ -108,6 +116,9 @@ final class RowBatch {
     /** Reads {@code tableWords} at doc ids that never fall. Returns whether a copy of those words serves, or would serve, the read. */
     boolean readWords(WordReader tableWords, int[] readDocIds, int readCount, long[] words) {
         int columnIndex = readCount < MIN_READ_COUNT ? -1 : findColumnIndex(tableWords);
+        if (recentWords.tryReadWords(tableWords, readDocIds, readCount, words)) {
+            return columnIndex >= 0 && docIds[count - 1] >= readDocIds[readCount - 1] && docIds[0] <= readDocIds[0];
+        }
         boolean listed = columnIndex >= 0 && readCount <= foundSlots.length && tryFindSlots(readDocIds, readCount);
         ColumnVersion copiedWords = listed ? findCopiedWords(columnIndex) : null;
         if (copiedWords == null) {

@@ -15,6 +15,9 @@ record RowCondition(PackedField field, long[] codeRanges, boolean negated) {
     /** Each range takes one pass over a batch. */
     static final int MAX_RANGE_COUNT = 16;
 
+    /** One long has a bit for each code of such a field. */
+    private static final int MAX_BIT_SET_FIELD_BITS = 6;
+
     static final RowCondition LIVE = createRange(PackedField.LIVENESS, 1, 1);
 
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
@@ -49,9 +52,80 @@ record RowCondition(PackedField field, long[] codeRanges, boolean negated) {
         int shift = field.shift();
         long mask = field.getMaxCode() << shift;
         long inversion = negated ? -1 : 0;
+        if (IntBatches.USES_VECTORS && codeRanges.length > 2 && field.bitCount() <= MAX_BIT_SET_FIELD_BITS) {
+            clearAbsentCodes(words, count, shift, field.getMaxCode(), computeCodeBits() ^ inversion, matchBits);
+        } else if (IntBatches.USES_VECTORS && codeRanges.length > 2 && hasFewCodes()) {
+            clearUnequalCodes(words, count, mask, inversion, matchBits);
+        } else {
+            clearOutsideRanges(words, count, mask, inversion, matchBits);
+        }
+    }
+
+    private long computeCodeBits() {
+        long bits = 0;
+        for (int i = 0; i < codeRanges.length; i += 2) {
+            long width = (codeRanges[i + 1] - codeRanges[i]) & field.getMaxCode();
+            for (long offset = 0; offset <= width; offset++) {
+                bits |= 1L << ((codeRanges[i] + offset) & field.getMaxCode());
+            }
+        }
+        return bits;
+    }
+
+    private static void clearAbsentCodes(
+            long[] words, int count, int shift, long maxCode, long codeBits, long[] matchBits) {
         for (int start = 0; start < count; start += Long.SIZE) {
             long bits = 0;
-            for (int i = 0; i < codeRanges.length; i += 2) {
+            for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
+                LongVector codes = LongVector.fromArray(SPECIES, words, start + lane)
+                        .lanewise(VectorOperators.LSHR, shift)
+                        .and(maxCode);
+                bits |= LongVector.broadcast(SPECIES, codeBits)
+                                .lanewise(VectorOperators.LSHR, codes)
+                                .and(1L)
+                                .compare(VectorOperators.NE, 0L)
+                                .toLong()
+                        << lane;
+            }
+            matchBits[start / Long.SIZE] &= bits;
+        }
+    }
+
+    /** Returns whether there are at most four ranges, each of one code. */
+    private boolean hasFewCodes() {
+        boolean few = codeRanges.length <= 8;
+        for (int i = 0; few && i < codeRanges.length; i += 2) {
+            few = codeRanges[i] == codeRanges[i + 1];
+        }
+        return few;
+    }
+
+    private void clearUnequalCodes(long[] words, int count, long mask, long inversion, long[] matchBits) {
+        long first = codeRanges[0] << field.shift();
+        long second = codeRanges[2] << field.shift();
+        long third = codeRanges[4 % codeRanges.length] << field.shift();
+        long fourth = codeRanges[6 % codeRanges.length] << field.shift();
+        for (int start = 0; start < count; start += Long.SIZE) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += SPECIES.length()) {
+                LongVector codes =
+                        LongVector.fromArray(SPECIES, words, start + lane).and(mask);
+                bits |= codes.eq(first)
+                                .or(codes.eq(second))
+                                .or(codes.eq(third))
+                                .or(codes.eq(fourth))
+                                .toLong()
+                        << lane;
+            }
+            matchBits[start / Long.SIZE] &= bits ^ inversion;
+        }
+    }
+
+    private void clearOutsideRanges(long[] words, int count, long mask, long inversion, long[] matchBits) {
+        int shift = field.shift();
+        for (int start = 0; start < count; start += Long.SIZE) {
+            long bits = 0;
+            for (int i = 0; i < codeRanges.length && matchBits[start / Long.SIZE] != 0; i += 2) {
                 bits |= testWords(
                         words,
                         start,

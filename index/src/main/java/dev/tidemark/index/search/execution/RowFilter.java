@@ -1,8 +1,10 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.paths.PathVersion;
 import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.rows.RowTable;
 import dev.tidemark.index.rows.SlotTable;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,19 +54,101 @@ final class RowFilter {
         steps.add(step.copied() ? copiedStepCount++ : steps.size(), step);
     }
 
+    /** Returns null if {@code segment} has no rows. */
+    static @Nullable RowFilter findLivenessFilter(Workspace workspace, CachedSegment segment) {
+        PathVersion paths = segment.findPaths();
+        if (paths == null) {
+            return null;
+        }
+        RowFilter filter = new RowFilter(workspace, paths.getRows(), null);
+        filter.addCondition(RowCondition.LIVE);
+        return filter;
+    }
+
+    /** Returns the column of the table with the liveness bit and the most used fields. */
+    ColumnVersion getFirstColumn() {
+        return rows.columns().getFirst();
+    }
+
+    /** Returns whether all conditions are on {@code column} of the table. */
+    boolean testsOnly(ColumnVersion column) {
+        return steps.size() == 1
+                && column.equals(rows.columns()
+                        .get(steps.getFirst().conditions().getFirst().field().columnIndex()));
+    }
+
+    /** Implements {@link WordFilter}, if the filter {@link #testsOnly} one column. */
+    int retainWords(long[] words, int count) {
+        setAllBits(count);
+        int retainedCount = clearMismatches(steps.getFirst(), words, count);
+        if (retainedCount < count) {
+            WordBatches.retainMarked(words, count, workspace.matchBits);
+        }
+        return retainedCount;
+    }
+
+    /** As {@link #scanSlots}, but writes the {@code words} of the matches, if the filter {@link #testsOnly} one column. */
+    int scanWords(int start, int count, long[] words) {
+        steps.getFirst().words().readRange(start, count, words);
+        return count == 0 ? 0 : retainWords(words, count);
+    }
+
     boolean isEmpty() {
         return steps.isEmpty();
     }
 
     /** Keeps the matches among the first {@code count} ascending {@code docIds}. The filter must have no copy. */
     int retainDocuments(int[] docIds, int count) {
+        return retainDocuments(docIds, count, -1);
+    }
+
+    /** As the other method of this name, with the {@code firstWords} of the documents, which it overwrites. The filter needs {@link RowCondition#LIVE}. */
+    int retainDocuments(int[] docIds, int count, long[] firstWords) {
+        int stepIndex = findFirstColumnStep();
+        return retainDocuments(docIds, retainByWords(steps.get(stepIndex), firstWords, docIds, count), stepIndex);
+    }
+
+    private int findFirstColumnStep() {
+        int stepIndex = 0;
+        while (!steps.get(stepIndex).words().equals(getFirstColumn())) {
+            stepIndex++;
+        }
+        return stepIndex;
+    }
+
+    /**
+     * Clears the bit in {@link Workspace#matchBits} of each of the first {@code count} {@code firstWords} that fails, and returns the number of set bits.
+     * With {@code setsBits}, all are set first.
+     */
+    int clearFirstColumn(long[] firstWords, int count, boolean setsBits) {
+        if (setsBits) {
+            setAllBits(count);
+        }
+        return clearMismatches(steps.get(findFirstColumnStep()), firstWords, count);
+    }
+
+    private int retainDocuments(int[] docIds, int count, int skippedStepIndex) {
         long[] words = workspace.longs.acquireElement();
         int retainedCount = count;
         for (int i = 0; i < steps.size() && retainedCount > 0; i++) {
-            workspace.rowBatch.readWords(steps.get(i).words(), docIds, retainedCount, words);
-            retainedCount = retainIndexes(steps.get(i), words, docIds, retainedCount);
+            if (i != skippedStepIndex) {
+                workspace.rowBatch.readWords(steps.get(i).words(), docIds, retainedCount, words);
+                retainedCount = retainByWords(steps.get(i), words, docIds, retainedCount);
+            }
         }
         workspace.longs.releaseElement();
+        return retainedCount;
+    }
+
+    /** Leaves the words of the matches to the later steps of the batch. */
+    private int retainByWords(Step step, long[] words, int[] docIds, int count) {
+        int retainedCount = retainIndexes(step, words, docIds, count);
+        if (retainedCount >= RecentWords.MIN_COUNT) {
+            if (retainedCount < count) {
+                WordBatches.retainMarked(words, count, workspace.matchBits);
+            }
+            workspace.rowBatch.recentWords.addWords(step.words(), docIds, words, retainedCount);
+        }
         return retainedCount;
     }
 
@@ -85,6 +169,31 @@ final class RowFilter {
         return count == 0 ? 0 : testSlots(start, count, slots, true);
     }
 
+    /** As {@link #scanSlots} for a copy, but it also writes the {@code docIds}, which must ascend, and leaves their words to the later steps of the batch. */
+    int scanDocuments(int start, int count, int[] slots, int[] docIds) {
+        if (steps.size() > 1 || count == 0) {
+            int matchCount = scanSlots(start, count, slots);
+            readDocIds(slots, matchCount, docIds);
+            return matchCount;
+        }
+        long[] words = workspace.longs.acquireElement();
+        steps.getFirst().words().readRange(start, count, words);
+        IntBatches.fillAscending(slots, start, count);
+        int matchCount = retainIndexes(steps.getFirst(), words, slots, count);
+        if (matchCount * COPIED_WORDS_PER_READ < count) {
+            readDocIds(slots, matchCount, docIds);
+        } else {
+            Objects.requireNonNull(copy).docIds().readRange(start, count, docIds);
+            IntBatches.retainMarked(docIds, count, workspace.matchBits);
+        }
+        if (matchCount >= RecentWords.MIN_COUNT) {
+            WordBatches.retainMarked(words, count, workspace.matchBits);
+            workspace.rowBatch.recentWords.addWords(getFirstColumn(), docIds, words, matchCount);
+        }
+        workspace.longs.releaseElement();
+        return matchCount;
+    }
+
     private int testSlots(int start, int count, int[] slots, boolean needsSlots) {
         long[] words = workspace.longs.acquireElement();
         setAllBits(count);
@@ -94,8 +203,9 @@ final class RowFilter {
             steps.get(stepIndex).words().readRange(start, count, words);
             matchCount = clearMismatches(steps.get(stepIndex), words, count);
         }
-        if (needsSlots || stepIndex < steps.size()) {
-            listSetBits(start, count, slots);
+        if (matchCount > 0 && (needsSlots || stepIndex < steps.size())) {
+            IntBatches.fillAscending(slots, start, count);
+            IntBatches.retainMarked(slots, count, workspace.matchBits);
         }
         int[] docIds = workspace.ints.acquireElement();
         for (; stepIndex < steps.size() && matchCount > 0; stepIndex++) {
@@ -123,25 +233,11 @@ final class RowFilter {
 
     private int retainIndexes(Step step, long[] words, int[] indexes, int count) {
         setAllBits(count);
-        if (clearMismatches(step, words, count) == count) {
-            return count;
-        }
-        int retainedCount = 0;
-        for (int offset = 0; offset < count; offset += Long.SIZE) {
-            for (long bits = workspace.matchBits[offset / Long.SIZE]; bits != 0; bits &= bits - 1) {
-                indexes[retainedCount++] = indexes[offset + Long.numberOfTrailingZeros(bits)];
-            }
+        int retainedCount = clearMismatches(step, words, count);
+        if (retainedCount < count && retainedCount > 0) {
+            IntBatches.retainMarked(indexes, count, workspace.matchBits);
         }
         return retainedCount;
-    }
-
-    private void listSetBits(int start, int count, int[] slots) {
-        int slotCount = 0;
-        for (int offset = 0; offset < count; offset += Long.SIZE) {
-            for (long bits = workspace.matchBits[offset / Long.SIZE]; bits != 0; bits &= bits - 1) {
-                slots[slotCount++] = start + offset + Long.numberOfTrailingZeros(bits);
-            }
-        }
     }
 
     private void setAllBits(int count) {

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.paths.PathKey;
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.rows.PackedField;
 import dev.tidemark.index.rows.RowTable;
 import dev.tidemark.index.rows.SlotTable;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowMatcher extends Matcher {
     private static final RowSource TABLE = new RowSource.Table();
-
-    /** Reading fewer matches costs less than opening a matcher again. */
-    private static final int MIN_COUNTED_MATCH_COUNT = 512;
 
     private final CachedSegment segment;
     private final RowTable.Version rows;
@@ -245,6 +243,51 @@ final class RowMatcher extends Matcher {
                 : -1;
     }
 
+    @Override
+    public List<Lead> listPartitions() throws IOException {
+        return getChoice().source() instanceof RowSource.Copy copy && copy.streamed()
+                ? getLead().listPartitions()
+                : List.of();
+    }
+
+    @Override
+    boolean isStateless() {
+        return probes.stream().allMatch(Matcher::isStateless) && batchFilter != null;
+    }
+
+    @Override
+    public @Nullable WordFilter findWordFilter(ColumnVersion column) {
+        RowFilter filter = createTableFilter();
+        return filter.testsOnly(column) ? filter::retainWords : null;
+    }
+
+    private RowFilter createTableFilter() {
+        RowFilter filter = new RowFilter(workspace, rows, null);
+        clauses.forEach(clause -> clause.conditions().forEach(filter::addCondition));
+        return filter;
+    }
+
+    /** Estimates the share of the rows that pass the clauses on the first column. */
+    double estimateFirstColumnSelectivity() {
+        double product = 1;
+        for (RowClause clause : clauses) {
+            product *= clause.conditions().getFirst().field().columnIndex() == 0 ? clause.selectivity() : 1;
+        }
+        return product;
+    }
+
+    boolean testsOnlyFirstColumn() {
+        return clauses.stream()
+                .allMatch(clause -> clause.conditions().getFirst().field().columnIndex() == 0);
+    }
+
+    /** Returns a filter of the table, which also drops deleted documents. */
+    RowFilter createLiveFilter() {
+        RowFilter filter = createTableFilter();
+        filter.addCondition(RowCondition.LIVE);
+        return filter;
+    }
+
     private Lead getLead() throws IOException {
         if (lead == null) {
             RowSource source = getChoice().source();
@@ -333,7 +376,9 @@ final class RowMatcher extends Matcher {
     private double estimateProbeNanos(RowSource.Index postings, double candidateCount) {
         double byteCount =
                 Math.min(2.5 * postings.rowCount(), (double) postings.listCount() * rows.rowCount() / Byte.SIZE);
-        return postings.listCount() * (Costs.LIST_OPENING_NANOS + candidateCount * Costs.PROBE_NANOS)
+        // Unless a list is a bitmap, a probe reads its directory first.
+        int readCount = byteCount < 2.5 * postings.rowCount() ? 1 : 2;
+        return postings.listCount() * (Costs.LIST_OPENING_NANOS + candidateCount * readCount * Costs.PROBE_NANOS)
                 + byteCount * Costs.VERIFIED_BYTE_NANOS;
     }
 

@@ -104,6 +104,11 @@ final class TermMatcher extends Matcher {
     }
 
     @Override
+    boolean isStateless() {
+        return true;
+    }
+
+    @Override
     boolean canMarkMatches() {
         return weight == null;
     }

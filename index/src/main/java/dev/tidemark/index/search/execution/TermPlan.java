@@ -110,6 +110,10 @@ final class TermPlan extends Plan {
         return new TermMatcher(workspace, postings)::readImpacts;
     }
 
+    ShardTerm getTerm() {
+        return term;
+    }
+
     TermWeight getWeight() throws IOException {
         if (weight == null) {
             weight = Objects.requireNonNull(weightFactory).get();

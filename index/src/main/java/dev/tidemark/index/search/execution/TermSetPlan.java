@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class TermSetPlan extends Plan {
     private static final int MAX_SEPARATE_TERM_COUNT = 16;
 
+    /** In a large segment, sorting this many postings costs less than testing each batch against their list. */
+    private static final int MAX_GATHERED_DOC_FREQ = 64;
+
     /** The cache lines of this many lookups stay in the first-level cache. */
     private static final int LOOKUPS_PER_BATCH = 128;
 
@@ -214,6 +217,8 @@ final class TermSetPlan extends Plan {
 
     private boolean isSeparate(int docFreq, CachedSegment segment) {
         boolean shortList = terms != null && terms.getTermCount() <= MAX_SEPARATE_TERM_COUNT;
-        return clauses.size() < MAX_SEPARATE_TERM_COUNT && docFreq > 8 + (shortList ? 0 : segment.getMaxDoc() / 256);
+        int maxGatheredCount =
+                shortList ? Math.min(MAX_GATHERED_DOC_FREQ, segment.getMaxDoc() / 65_536) : segment.getMaxDoc() / 256;
+        return clauses.size() < MAX_SEPARATE_TERM_COUNT && docFreq > 8 + maxGatheredCount;
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.paths.Column;
+import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ public final class Workspace {
     public final Set<AccessMethod> usedMethods = EnumSet.noneOf(AccessMethod.class);
 
     final RowBatch rowBatch = new RowBatch(usedMethods);
+
+    final RareTerms rareTerms = new RareTerms();
 
     /** One bit for each row of a batch. */
     final long[] matchBits = new long[BATCH_SIZE / Long.SIZE];
@@ -85,6 +88,11 @@ public final class Workspace {
         return column == null || segment.isInMemory() ? column : rowBatch.wrapColumn(segment, fieldName, column);
     }
 
+    /** Reads {@code column} of a table, from a copy or a recent batch where it can. The first {@code count} {@code docIds} never fall. */
+    public void readWords(ColumnVersion column, int[] docIds, int count, long[] words) {
+        rowBatch.readWords(column, docIds, count, words);
+    }
+
     /** Calls {@link Column#retainRange} with an array of this workspace. */
     public int retainRange(Column column, int[] docIds, int count, long lowest, long highest) {
         int retainedCount = column.retainRange(docIds, count, lowest, highest, longs.acquireElement());
@@ -122,13 +130,15 @@ public final class Workspace {
         openingDepth--;
     }
 
-    /** Drops the references to the data of the search. */
+    /** Drops the references to the data of the search, after which its plans are invalid. */
     public void finishSearch() {
         rowBatch.clearDocuments();
+        rareTerms.freeMemory();
     }
 
     /** Also releases what a failed search has left acquired. Either argument throws to end the search. */
     public void startSearch(Runnable newDeadlineCheck, LongConsumer newMemoryReserver) {
+        finishSearch();
         memoryReserver = newMemoryReserver;
         reservedBytes = 0;
         openingDepth = 0;
