@@ -4,7 +4,7 @@
 
 ## The problem
 
-About 60 branches chose between the behaviour of the cluster versions 0.3, 0.4 and 0.5. Eleven were on the write path, which was being redesigned, and each doubled the states to test.
+About 60 branches chose between the behaviour of the cluster versions 0.3, 0.4 and 0.5. Many were on the write path, which was being redesigned.
 Two open bugs, [1562](bugs/1562-old-gateway-reads-within-hold.md) and [1590](bugs/1590-emptied-node-spreads-abandoned-restore.md), needed a running node of 0.4.0.
 
 ## The design

@@ -1180,3 +1180,19 @@ The excuse cannot return to one tick, because which ticks a relay knows depends 
 | `SlowLinkTest`, `SlowNodeTest` | Stricter. Their expected failures accepted any lag above 2 s and 3 s. They measure 2.52 s and 8.57 s, and now allow 2.7 s and 9 s. |
 | `HttpServerTest.reservesTheMemoryForFormattingAResponse` | It rounds its ratio to nine decimals. With one core the heap gave 19, and a setting takes 18. |
 | `HomeRoleTest`, `DocumentStoreTest` | One new case each. They fail if `HomeRole` flushes the store without syncing the channel, and if RocksDB's flush is not atomic. Both defects were planted to confirm that. |
+
+## The oldest running release, and the fixes of leaks
+
+No second reader yet. [The decision](oldest-running-release.md) has the reasons.
+
+| test | change |
+| --- | --- |
+| Eleven cases for cluster versions 0.3 and 0.4, and five `upgrade_` scripts that ran two releases together | Deleted with their gates. The cases were in `AnalysisComponentsTest`, `AttributeUpdateTest`, `ClusterVersionTest`, `DeletedIndexTest`, `ExtremeHistogramTest`, `GatewayRoleTest`, `RankingFieldsTest`, `RankingTest`, `RecoverCommandTest`, `ServedHistoryTest` and `ZonePlacementTest`. |
+| `ClusterVersionTest`, `VersionGateTest`, `MembershipIT` | The same steps from 0.5 to 0.6. The gate no longer consults a gossiped build number, which only told 0.2.0 from 0.3.0, so that case is gone. |
+| `WriteRulesTest` | The model runs only the current rules. Old documents come from `SimulatedHome.upgradeFrom`. |
+| `MembershipTest`, `DeleteByQueryConditionTest`, `VectorSearchTest` | They lose their assertions for the old versions. A removed region now leaves its revoked names. |
+| `AttributeUpdateTest.matchesTheResultsOfMergingWholeSources` | Its reference has a mapping without attributes, and asserts that no update changed one. |
+| `CompressedSourceFormatTest` | It reads a stored segment. The three cases of the writer and its setting are gone. |
+| `ExportTargetTest` | Its stub answers as a gateway of 0.5.0. |
+| `ScriptedUpdateTest.hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue`, `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` | Expected failures that now pass, with more cases |
+| `wire-schema.txt` | Stricter: it was still that of 0.4.0, and is now that of 0.5.0, without three properties that only 0.3.0 read. |

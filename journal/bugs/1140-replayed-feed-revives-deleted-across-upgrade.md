@@ -20,7 +20,7 @@ generation or epoch that has one of its features. For a cluster that began under
 
 Home sees the same state and request, so it saves both. The delete at version 2 that follows is then either that replay, or a late retry which must spare a confirmed relisting (968). It gets 409, which loses nothing.
 
-**Tests.** `WriteRulesTest.matchesReferenceModel` at cluster version 0.4, `refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease`, and the script `upgrade_replayed_feed_revives_deleted`.
+**Tests.** `WriteRulesTest.refusesAReplayedUpsertAfterAVersionedDeleteOfTheLastRelease`.
 `WriteRulesTest.refusesAReplayedUpsertAfterAVersionedDeleteOfAnyRelease` is the expected failure.
 
 **Second reading** of the argument that no fix is possible, by an independent model. Holds.

@@ -69,7 +69,8 @@ A script stopped at the first statement whose result exceeded L, and relied on t
 
 **Cost.** One comparison per write. A document of such an index can have 1.75 MB under the default limit. A gateway already accepted updates of over 2 L, and the index nodes' budgets do not use the setting.
 
-**Tests.** `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` and `letsAdminUpdateAndLoadADocumentAboveTheLimitButNotGrowItsHiddenValues` fail without the fix. It has not run on real processes.
+**Tests.** `hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue` and `letsAdminUpdateAndLoadADocumentAboveTheLimitButNotGrowItsHiddenValues` fail without the fix.
+On real processes, with a hidden value of 1 and of 1,048,000 bytes, a padding of 524,000 bytes got 200 both times, and one of 524,400 got 400. `admin` then updated the larger document, and a bulk accepted it as an exported row.
 
 **What remains.** The fraction, for which the second reader found no fix; `indexesOneSumWhateverTheFractionOfAHiddenInteger` is the expected failure.
 The length still shows if the setting exceeds about 8.5 MB, because a Raft entry holds 15 MB, if the setting was lowered, or if a rebuild hides further fields of a document that is already above L.

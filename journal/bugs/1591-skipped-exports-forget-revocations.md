@@ -22,7 +22,7 @@ A variant of it with `restore --skip-exports` and two removed members showed a w
 **Third fix.** A region that was cut off during the re-seed reported no names, so those that only it knew were forgotten. Its relays' logs pass to the new history at once, but its read point stays in the lost one until the backfill ends,
 and the register keeps that point's catalog on disk. So each report of a superseded point now has the names that this catalog has revoked, and the leader merges them with the position of the point.
 No format changes, and nothing is added to the reports of a current region. `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` and `ServedHistoryTest.reportsTheRevocationsAtAPointThatAReseedHasSuperseded` fail without the fix.
-It has not run on real processes.
+On real processes in three regions, only a stopped region knew a revocation. After the restore and the re-seed, the revoked gateway read a new document; once that region was back, it got 503.
 
 | rejected | why |
 | --- | --- |

@@ -31,4 +31,4 @@ It is the second option, from cluster version 0.6. All formats share `ExternalVe
 - An unversioned delete ends it, so a replayed delete spares a recreated id.
 - For a counter that 0.4.0 or 0.5.0 has updated, the export finds the position of the last put as the sort value of `_doc`. Only an index from before cluster version 0.4 gets that second sort key.
 
-**Tests.** `WriteRulesTest.keepsTheInexactVersionOfALoadedDocumentThroughUnversionedWrites` and `LogNodeExportTest.marksTheVersionOfACounterOfRelease030AsInexact` fail without it.
+**Tests.** `WriteRulesTest.keepsTheInexactVersionOfALoadedDocumentThroughUnversionedWrites` and `LogNodeExportTest.marksTheVersionOfACounterOfRelease030AsInexact` fail without it. `upgrade_recovered_put_blocks_versioned_delete --counter` now passes on real processes, from a backup of 0.3.0.

@@ -3,14 +3,16 @@
 ## The cluster version
 
 The catalog holds one committed `ClusterVersion`. A format, message or behaviour that the previous release would misread or drop is used only
-if `catalog.supports(...)` its version, so [upgrades can roll](../../docs/deployment.md#upgrades).
+if the feature's predicate in that enum holds, so [upgrades can roll](../../docs/deployment.md#upgrades).
 
 | version | build number in the handshake | format of the store, and of a Raft entry with a catalog |
 | --- | --- | --- |
 | 0.3, also of a catalog that names none | 1 | 3 |
 | 0.4 | 2 | 4 |
+| 0.5 | 3 | 5 |
+| 0.6 | 4 | 6 |
 
-The leader raises it in three cases (`MemberVersions`), and never lowers it:
+The leader raises a stored version to 0.5 at once. It raises it further in three cases (`MemberVersions`), and never lowers it:
 
 - Every member that is not drained has announced a build that has the version.
 - A cluster without indexes creates one, and no member has announced an earlier build.
@@ -29,7 +31,7 @@ From version 0.4 on, an index in the catalog has `writtenPaths` and `changes.def
 
 A record, a metadata row and a Lucene `_source` value each begin with a header byte. Bits 0 to 2 hold its kind or version, and bits 3 to 5 a code for the
 [last external version](../../docs/writes.md#external-versions) (`ExternalVersionCodec`). In a record, bit 6 marks that the distance to its `contentSeqNo` follows, and bit 7 a put that `load` has written. A reader refuses any other bit. In `buffered.records`, the sign bit
-of a document's version marks such a byte. Until the cluster version is 0.4, the code is 0.
+of a document's version marks such a byte.  Before cluster version 0.4, the code was 0.
 
 | code | the last external version | further bytes |
 | --- | --- | --- |
@@ -55,7 +57,7 @@ for each of its bytes, up to 25,000,000,000.
 
 ## Definitions in several formats
 
-`Catalog.writeHold` raises no version. Release 0.3.0 drops it, so [log nodes must not run that release](../../docs/backup.md#the-write-hold) during a hold.
+`Catalog.writeHold` raises no version. 
 
 `IndexMetadata.changes` raises no version. Release 0.2.0 drops it, after which `load` compares only the values of aliases and settings.
 Nor do `Rebuild.missedGenerations` and `Fallback.previousGenerationNumber`, without which a later rebuild can discard a region's pending rollback.
@@ -70,7 +72,7 @@ Apart from those components, whose loss an older build tolerates, some definitio
 | A message or a record that the previous release would misread | The cluster |
 
 For a new cluster version, add a constant to `ClusterVersion`. The handshake, `Catalog.FORMAT_VERSION` and the version of `node.owner` follow from it.
-Always read the new form, and write it only if the catalog supports the constant.
+Always read the new form, and write it only if the feature's predicate in that enum holds. `ClusterVersion.MINIMUM` is the oldest build that may run beside this one.
 
 A message's id is its simple class name. `WireSchemaTest` fails if an id, a component or an enum constant in
 `cli/src/test/resources/wire-schema.txt` disappears or changes its type. A node ignores components that it does not know, and
