@@ -50,6 +50,10 @@ public final class Analyzers {
     /** Irish and Turkish treat some capital letters of ASCII specially, and Thai has another tokenizer. */
     private static final Set<String> NON_WORD_LANGUAGES = Set.of("irish", "thai", "turkish");
 
+    /** Each replaces or removes a token, whatever its neighbours. */
+    private static final Set<String> WORD_FILTERS = Set.of(
+            "lowercase", "asciifolding", "stop", "length", "stemmer", "porter_stem", "kstem", "snowball", "keyword_marker", "stemmer_override", "elision", "apostrophe");
+
     /** The parameters whose list may be given as one string with commas. */
     private static final List<String> LIST_PARAMETERS = List.of("stopwords", "keywords", "filter", "char_filter");
 
@@ -222,14 +226,19 @@ public final class Analyzers {
     private Analyzer createAnalyzer(JsonObjectReader definition) {
         String type = definition.getString("type", "custom");
         return switch (type) {
-            case "custom" ->
-                createChain(
+            case "custom" -> {
+                Analyzer analyzer = createChain(
                         definition.listStrings("char_filter"),
                         createComponent(
                                 "tokenizer", definition.getString("tokenizer"), AnalysisComponents::createTokenizer),
                         definition.listStrings("filter"),
                         false,
                         synonyms);
+                if (isWordChain(definition)) {
+                    wordAnalyzers.add(analyzer);
+                }
+                yield analyzer;
+            }
             case "standard" -> {
                 StandardAnalyzer analyzer =
                         new StandardAnalyzer(AnalysisComponents.getStopWords(definition, "_none_", false));
@@ -267,6 +276,24 @@ public final class Analyzers {
                 yield analyzer;
             }
         };
+    }
+
+    /** Returns whether a custom analyzer meets the conditions of a {@link WordTextField}. */
+    private boolean isWordChain(JsonObjectReader definition) {
+        List<JsonNode> filters = definition.listStrings("filter").stream()
+                .map(name -> getDefinition("filter", name))
+                .toList();
+        return definition.listStrings("char_filter").isEmpty()
+                && hasOnlyType(getDefinition("tokenizer", definition.getString("tokenizer")), "standard")
+                && !filters.isEmpty()
+                && hasOnlyType(filters.getFirst(), "lowercase")
+                && filters.stream()
+                        .allMatch(filter -> WORD_FILTERS.contains(filter.path("type").asString(""))
+                                && !filter.has("preserve_original"));
+    }
+
+    private static boolean hasOnlyType(JsonNode component, String type) {
+        return component.size() == 1 && component.path("type").asString("").equals(type);
     }
 
     private Analyzer createNormalizer(JsonObjectReader definition) {

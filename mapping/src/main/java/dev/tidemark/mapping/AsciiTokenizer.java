@@ -48,12 +48,8 @@ public final class AsciiTokenizer {
 
     /** Returns null if {@code text} is not ASCII or has a very long word. */
     public static @Nullable AsciiTokenizer tryCreate(String text) {
-        for (int start = 0; text.length() - start > MAX_WORD_LENGTH; ) {
-            int spaceIndex = text.lastIndexOf(' ', start + MAX_WORD_LENGTH);
-            if (spaceIndex < start) {
-                return null;
-            }
-            start = spaceIndex + 1;
+        if (!hasOnlyShortWords(text)) {
+            return null;
         }
         // Any other character takes several bytes, except an unpaired surrogate. That becomes '?', and both end a
         // token.
@@ -63,6 +59,18 @@ public final class AsciiTokenizer {
         }
         convertToLowerCase(bytes);
         return new AsciiTokenizer(bytes);
+    }
+
+    /** Returns whether no word of {@code text} is so long that Lucene would split it. */
+    public static boolean hasOnlyShortWords(String text) {
+        for (int start = 0; text.length() - start > MAX_WORD_LENGTH; ) {
+            int spaceIndex = text.lastIndexOf(' ', start + MAX_WORD_LENGTH);
+            if (spaceIndex < start) {
+                return false;
+            }
+            start = spaceIndex + 1;
+        }
+        return true;
     }
 
     private static void convertToLowerCase(byte[] ascii) {

@@ -58,17 +58,45 @@ final class FieldInverter {
             addToken(field, field.binaryValue());
             return;
         }
-        AsciiTokenizer tokenizer =
-                field instanceof WordTextField ? AsciiTokenizer.tryCreate(field.stringValue()) : null;
-        if (tokenizer == null) {
-            readTokenStream(field, analyzer);
-        } else if (field instanceof StandardTextField && index instanceof InvertedIndex) {
-            readAsciiTokens(field, tokenizer);
+        if (field instanceof WordTextField words) {
+            readWords(words, analyzer);
         } else {
-            readCachedWords((WordTextField) field, tokenizer, analyzer);
+            readTokenStream(field, field.tokenStream(analyzer, null));
         }
         position += analyzer.getPositionIncrementGap(field.name());
         offset += analyzer.getOffsetGap(field.name());
+    }
+
+    /** Only the parts of the text with other characters than ASCII pass the analyzer, which takes several times as long. */
+    private void readWords(WordTextField field, Analyzer analyzer) throws IOException {
+        String text = field.stringValue();
+        if (tryReadAscii(field, text, analyzer)) {
+            return;
+        }
+        boolean isDivisible = AsciiTokenizer.hasOnlyShortWords(text);
+        for (int start = 0, end; start < text.length(); start = end) {
+            end = isDivisible ? TextSpans.findSpanEnd(text, start) : text.length();
+            String span = text.substring(start, end);
+            if (span.length() == text.length() || !tryReadAscii(field, span, analyzer)) {
+                readTokenStream(field, analyzer.tokenStream(field.name(), span));
+            }
+            // A cached word bypasses the batch.
+            flushBatch();
+        }
+    }
+
+    private boolean tryReadAscii(WordTextField field, String text, Analyzer analyzer) throws IOException {
+        AsciiTokenizer tokenizer = AsciiTokenizer.tryCreate(text);
+        if (tokenizer == null) {
+            return false;
+        }
+        if (field instanceof StandardTextField && index instanceof InvertedIndex) {
+            readAsciiTokens(field, tokenizer);
+        } else {
+            readCachedWords(field, tokenizer, analyzer);
+        }
+        offset += text.length();
+        return true;
     }
 
     /** The offsets of these tokens ascend, and are not indexed. */
@@ -78,7 +106,7 @@ final class FieldInverter {
             checkOrder(field, offset);
             addToken(field, term);
         }
-        offset += field.stringValue().length();
+        
     }
 
     /** A word that the analyzer removes still takes a position. */
@@ -101,11 +129,11 @@ final class FieldInverter {
                 }
             }
         }
-        offset += field.stringValue().length();
+        
     }
 
-    private void readTokenStream(IndexableField field, Analyzer analyzer) throws IOException {
-        try (TokenStream tokens = field.tokenStream(analyzer, null)) {
+    private void readTokenStream(IndexableField field, TokenStream tokens) throws IOException {
+try (tokens) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
             OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);

@@ -32,6 +32,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemorySegmentTest {
     private static final int DOCUMENT_COUNT = 400;
 
+    /** Only the words of the first custom analyzer can be cached. */
+    private static final String LANGUAGE_DEFINITION = """
+            {'settings': {'analysis': {
+              'filter': {'short': {'type': 'length', 'max': 19}, 'kept': {'type': 'keyword_marker', 'keywords': ['running']},
+                'both': {'type': 'asciifolding', 'preserve_original': true}, 'turkish': {'type': 'lowercase', 'language': 'turkish'}},
+              'analyzer': {
+                'stemming': {'tokenizer': 'standard',
+                  'filter': ['lowercase', 'elision', 'apostrophe', 'asciifolding', 'stop', 'short', 'kept', 'stemmer', 'kstem']},
+                'cased': {'tokenizer': 'standard', 'filter': ['stop', 'lowercase']},
+                'dotless': {'tokenizer': 'standard', 'filter': ['turkish']},
+                'preserving': {'tokenizer': 'standard', 'filter': ['lowercase', 'both']},
+                'unique': {'tokenizer': 'standard', 'filter': ['lowercase', 'unique']}}}},
+             'mappings': {'properties': {'text': {'type': 'text', 'analyzer': '%s'}}}}""";
+
+    /** Combining marks, joiners, emoji, ideographs, and letters whose lower case is ASCII. */
+    private static final List<String> OTHER_WORDS = List.of(
+            "Größe", "l’été", "the", "it’s", "•", "\u0301a", "\u0E31\u0E01", "\u200D\uD83D\uDE00", "\uD83C\uDDE9", "1\uFE0F\u20E3", "東京", "カタ", "\u200Cb",
+            "\u212Aelvin", "İyi", "x\u00A0y", "", "a run of plain words that is long enough for a span of the");
+
     private final Schema schema = Schema.of(RandomDocuments.LAYOUT);
     private final RandomDocuments generator = new RandomDocuments(new Random(1));
     private final List<DocumentRecord.Put> documents = IntStream.rangeClosed(1, DOCUMENT_COUNT)
@@ -122,8 +141,13 @@ class MemorySegmentTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "standard",
-                "simple",
+                "stemming",
+"cased",
+"dotless",
+"preserving",
+"unique",
+"standard",
+"simple",
                 "arabic",
                 "armenian",
                 "basque",
@@ -163,8 +187,7 @@ class MemorySegmentTest {
             })
     void cachedWordsHaveTheTermsOfTheAnalyzer(String analyzer) throws IOException {
         Schema language = Schema.of(Layouts.parseLayout(
-                Json.MAPPER.readTree("{\"mappings\": {\"properties\": {\"text\": {\"type\": \"text\", \"analyzer\": \""
-                        + analyzer + "\"}}}}"),
+                Json.MAPPER.readTree(LANGUAGE_DEFINITION.formatted(analyzer).replace('\'', '"')),
                 null,
                 Settings.DEFAULTS));
         String text =
@@ -176,7 +199,7 @@ class MemorySegmentTest {
         List<DocumentRecord.Put> puts = List.of(
                 createPut(1, "text", "omitted"),
                 createPut(2, "text", List.of(text + " the", "", "the " + text)),
-                createPut(3, "text", text.repeat(3)));
+                createPut(3, "text", List.of(text.repeat(3), createMixedText(), createMixedText() + " " + "é".repeat(300))));
         assertThat(describeFlushOnlySegment(language, new Vocabularies(), puts))
                 .isEqualTo(describeLuceneSegment(language, puts.subList(1, 3), true));
         MemorySegment searchable = new MemorySegment(language.getAnalyzer());
@@ -185,6 +208,13 @@ class MemorySegmentTest {
         }
         assertThat(ReaderDump.describeReader(searchable.openReader()))
                 .isEqualTo(describeLuceneSegment(language, puts, false));
+    }
+
+    private static String createMixedText() {
+        return new Random(1)
+                .ints(600, 0, OTHER_WORDS.size() + 4)
+                .mapToObj(index -> OTHER_WORDS.get(Math.min(index, OTHER_WORDS.size() - 1)))
+                .collect(Collectors.joining(" "));
     }
 
     private static DocumentRecord.Put createPut(long seqNo, String fieldName, Object value) {
