@@ -52,7 +52,18 @@ public final class Analyzers {
 
     /** Each replaces or removes a token, whatever its neighbours. */
     private static final Set<String> WORD_FILTERS = Set.of(
-            "lowercase", "asciifolding", "stop", "length", "stemmer", "porter_stem", "kstem", "snowball", "keyword_marker", "stemmer_override", "elision", "apostrophe");
+            "lowercase",
+            "asciifolding",
+            "stop",
+            "length",
+            "stemmer",
+            "porter_stem",
+            "kstem",
+            "snowball",
+            "keyword_marker",
+            "stemmer_override",
+            "elision",
+            "apostrophe");
 
     /** The parameters whose list may be given as one string with commas. */
     private static final List<String> LIST_PARAMETERS = List.of("stopwords", "keywords", "filter", "char_filter");
@@ -288,8 +299,9 @@ public final class Analyzers {
                 && !filters.isEmpty()
                 && hasOnlyType(filters.getFirst(), "lowercase")
                 && filters.stream()
-                        .allMatch(filter -> WORD_FILTERS.contains(filter.path("type").asString(""))
-                                && !filter.has("preserve_original"));
+                        .allMatch(filter ->
+                                WORD_FILTERS.contains(filter.path("type").asString(""))
+                                        && !filter.has("preserve_original"));
     }
 
     private static boolean hasOnlyType(JsonNode component, String type) {

@@ -26,7 +26,7 @@ public final class BuildCosts {
     /** Doc maps, sort keys, and the columns that the threads write. */
     private static final long HEAP_BYTES_PER_DOCUMENT = 32;
 
-    private static final long THREAD_HEAP_BYTES_PER_DOCUMENT = 16;
+    private static final long THREAD_HEAP_BYTES_PER_DOCUMENT = 32;
     private static final int BUFFERS_PER_THREAD = 5;
 
     private final BuildEstimate estimate;

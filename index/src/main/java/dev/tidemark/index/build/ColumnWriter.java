@@ -63,12 +63,12 @@ final class ColumnWriter {
     }
 
     /** Writes the points of {@code fields}, which must be all that the segment's reader will be asked for. */
-    void writePoints(List<FieldInfo> fields) throws IOException {
+    void writePoints(List<FieldInfo> fields, long maxBufferBytes) throws IOException {
         try (PointsWriter writer = state.segmentInfo.getCodec().pointsFormat().fieldsWriter(state)) {
             for (FieldInfo field : fields) {
                 PointColumn points = PointColumn.isDerivable(field)
-                        ? PointColumn.fromDocValues(field, readNumbers(field))
-                        : PointColumn.fromTrees(field, selections.apply(field.name));
+                        ? PointColumn.fromDocValues(field, readNumbers(field), maxBufferBytes)
+                        : PointColumn.fromTrees(field, selections.apply(field.name), maxBufferBytes);
                 writer.writeField(field, points.createReader());
             }
             writer.finish();

@@ -13,8 +13,8 @@ import org.apache.lucene.util.BitUtil;
 
 /** The 8-byte points of one field of a {@link Selection}, for Lucene's writer alone. */
 final class PointColumn extends PointValues {
-    /** A point takes 24 bytes of heap while it is sorted. Beyond this count, the writer sorts in temporary files. */
-    private static final int MAX_HEAP_POINT_COUNT = 1 << 22;
+    /** A point takes 24 bytes of heap while it is sorted, and a thread has several buffers. */
+    private static final int BUFFER_BYTES_PER_POINT = 4;
 
     /** A point's bytes are those of its doc value, big-endian, with the sign bit of each dimension inverted. */
     private static final long[] SIGN_BITS_BY_DIMENSION_COUNT = {0, Long.MIN_VALUE, 0x8000_0000_8000_0000L};
@@ -32,11 +32,12 @@ final class PointColumn extends PointValues {
     private final FieldInfo field;
     private final PointTree tree;
 
-    private PointColumn(FieldInfo field, long maxPointCount, Scan scan) throws IOException {
+    /** Lucene sorts the points in temporary files if they would take several times {@code maxBufferBytes}. */
+    private PointColumn(FieldInfo field, long pointCount, Scan scan, long maxBufferBytes) throws IOException {
         this.field = field;
-        tree = maxPointCount <= MAX_HEAP_POINT_COUNT
-                ? new PointBuffer((int) maxPointCount, scan)
-                : new ScannedTree(maxPointCount, scan);
+        tree = pointCount <= maxBufferBytes / BUFFER_BYTES_PER_POINT
+                ? new PointBuffer((int) pointCount, scan)
+                : new ScannedTree(pointCount, scan);
     }
 
     /** Returns whether the doc values have the same values. Unlike the points, they include the attribute updates. */
@@ -44,19 +45,20 @@ final class PointColumn extends PointValues {
         return field.getDocValuesType() == DocValuesType.SORTED_NUMERIC;
     }
 
-    static PointColumn fromDocValues(FieldInfo field, NumberColumn column) throws IOException {
+    static PointColumn fromDocValues(FieldInfo field, NumberColumn column, long maxBufferBytes) throws IOException {
         long signBits = SIGN_BITS_BY_DIMENSION_COUNT[field.getPointDimensionCount()];
-        return new PointColumn(field, column.getValueCount(), visitor -> {
+        Scan scan = visitor -> {
             SortedNumericDocValues values = column.openValues();
             while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 for (int remainingCount = values.docValueCount(); remainingCount > 0; remainingCount--) {
                     visitor.visitPoint(values.docID(), values.nextValue() ^ signBits);
                 }
             }
-        });
+        };
+        return new PointColumn(field, column.getValueCount(), scan, maxBufferBytes);
     }
 
-    static PointColumn fromTrees(FieldInfo field, Selection selection) throws IOException {
+    static PointColumn fromTrees(FieldInfo field, Selection selection, long maxBufferBytes) throws IOException {
         Scan scan = visitor -> {
             for (int index = 0; index < selection.getInputs().size(); index++) {
                 LeafReader input = selection.getInputs().get(index);
@@ -69,7 +71,7 @@ final class PointColumn extends PointValues {
         };
         long[] pointCount = {0};
         scan.visitPoints((_, _) -> pointCount[0]++);
-        return new PointColumn(field, pointCount[0], scan);
+        return new PointColumn(field, pointCount[0], scan, maxBufferBytes);
     }
 
     PointsReader createReader() {

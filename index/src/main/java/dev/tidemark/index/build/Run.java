@@ -97,7 +97,8 @@ final class Run extends FilterLeafReader {
         columns.writeNorms();
         fields.removeIf(field -> field.getPointDimensionCount() == 0 || PointColumn.isDerivable(field));
         if (!fields.isEmpty()) {
-            columns.writePoints(fields);
+            // The buffer has held these points.
+            columns.writePoints(fields, Long.MAX_VALUE);
         }
         return new Run(
                 new SegmentReadState(directory, info, fieldInfos, IOContext.DEFAULT),

@@ -132,8 +132,10 @@ final class SegmentWriter {
             tasks.add(() -> copySources(format, suffix));
         }
         if (state.fieldInfos.hasPointValues() && !fields.linksColumns()) {
-            tasks.add(() ->
-                    createColumnWriter().writePoints(fields.listFields(field -> field.getPointDimensionCount() > 0)));
+            tasks.add(() -> createColumnWriter()
+                    .writePoints(
+                            fields.listFields(field -> field.getPointDimensionCount() > 0),
+                            context.getServices().getMaxBufferBytes()));
         }
         if (!columns.isEmpty()) {
             DocValuesFormat format = context.getServices().getDocValuesFormat(columns.getFirst().name);

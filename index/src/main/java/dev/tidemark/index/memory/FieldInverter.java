@@ -106,7 +106,6 @@ final class FieldInverter {
             checkOrder(field, offset);
             addToken(field, term);
         }
-        
     }
 
     /** A word that the analyzer removes still takes a position. */
@@ -129,11 +128,10 @@ final class FieldInverter {
                 }
             }
         }
-        
     }
 
     private void readTokenStream(IndexableField field, TokenStream tokens) throws IOException {
-try (tokens) {
+        try (tokens) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
             OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);

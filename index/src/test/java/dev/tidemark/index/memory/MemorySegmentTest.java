@@ -44,12 +44,28 @@ class MemorySegmentTest {
                 'dotless': {'tokenizer': 'standard', 'filter': ['turkish']},
                 'preserving': {'tokenizer': 'standard', 'filter': ['lowercase', 'both']},
                 'unique': {'tokenizer': 'standard', 'filter': ['lowercase', 'unique']}}}},
-             'mappings': {'properties': {'text': {'type': 'text', 'analyzer': '%s'}}}}""";
+             'mappings': {'properties': {'text': {'type': 'text', 'analyzer': 'ANALYZER'}}}}""";
 
     /** Combining marks, joiners, emoji, ideographs, and letters whose lower case is ASCII. */
     private static final List<String> OTHER_WORDS = List.of(
-            "Größe", "l’été", "the", "it’s", "•", "\u0301a", "\u0E31\u0E01", "\u200D\uD83D\uDE00", "\uD83C\uDDE9", "1\uFE0F\u20E3", "東京", "カタ", "\u200Cb",
-            "\u212Aelvin", "İyi", "x\u00A0y", "", "a run of plain words that is long enough for a span of the");
+            "Größe",
+            "l’été",
+            "the",
+            "it’s",
+            "•",
+            "\u0301a",
+            "\u0E31\u0E01",
+            "\u200D\uD83D\uDE00",
+            "\uD83C\uDDE9",
+            "1\uFE0F\u20E3",
+            "東京",
+            "カタ",
+            "\u200Cb",
+            "\u212Aelvin",
+            "İyi",
+            "x\u00A0y",
+            "",
+            "a run of plain words that is long enough for a span of the");
 
     private final Schema schema = Schema.of(RandomDocuments.LAYOUT);
     private final RandomDocuments generator = new RandomDocuments(new Random(1));
@@ -142,12 +158,12 @@ class MemorySegmentTest {
     @ValueSource(
             strings = {
                 "stemming",
-"cased",
-"dotless",
-"preserving",
-"unique",
-"standard",
-"simple",
+                "cased",
+                "dotless",
+                "preserving",
+                "unique",
+                "standard",
+                "simple",
                 "arabic",
                 "armenian",
                 "basque",
@@ -187,7 +203,8 @@ class MemorySegmentTest {
             })
     void cachedWordsHaveTheTermsOfTheAnalyzer(String analyzer) throws IOException {
         Schema language = Schema.of(Layouts.parseLayout(
-                Json.MAPPER.readTree(LANGUAGE_DEFINITION.formatted(analyzer).replace('\'', '"')),
+                Json.MAPPER.readTree(
+                        LANGUAGE_DEFINITION.replace("ANALYZER", analyzer).replace('\'', '"')),
                 null,
                 Settings.DEFAULTS));
         String text =
@@ -199,7 +216,10 @@ class MemorySegmentTest {
         List<DocumentRecord.Put> puts = List.of(
                 createPut(1, "text", "omitted"),
                 createPut(2, "text", List.of(text + " the", "", "the " + text)),
-                createPut(3, "text", List.of(text.repeat(3), createMixedText(), createMixedText() + " " + "é".repeat(300))));
+                createPut(
+                        3,
+                        "text",
+                        List.of(text.repeat(3), createMixedText(), createMixedText() + " " + "é".repeat(300))));
         assertThat(describeFlushOnlySegment(language, new Vocabularies(), puts))
                 .isEqualTo(describeLuceneSegment(language, puts.subList(1, 3), true));
         MemorySegment searchable = new MemorySegment(language.getAnalyzer());

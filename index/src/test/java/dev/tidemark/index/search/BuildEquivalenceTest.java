@@ -77,7 +77,7 @@ class BuildEquivalenceTest {
     private int generation;
 
     static IntStream listSeeds() {
-        return TestSeeds.listSeeds(0, 4);
+        return TestSeeds.listSeeds(0, 3);
     }
 
     @BeforeEach
@@ -112,7 +112,8 @@ class BuildEquivalenceTest {
                 throw new AssertionError("change of " + changedParts + " from " + old + " to " + next, e);
             }
         }
-        assertThat(usedMethods).contains(BuildMethod.REINDEX_ALL);
+        assertThat(usedMethods)
+                .contains(hasUnindexedDocuments() ? BuildMethod.REINDEX_ALL : BuildMethod.REINDEX_FIELDS);
     }
 
     /** A builder that takes the new definition for the old one omits every affected field. */
@@ -133,13 +134,13 @@ class BuildEquivalenceTest {
                 .hasMessageContaining("all term");
     }
 
-    /** Except for every fourth seed, the old generation has indexed every document, so that its fields can be copied. */
+    /** Except for every third seed, the old generation has indexed every document, so that its fields can be copied. */
     private Definition loadOldShards(RandomDefinitions definitions, int seed) throws IOException {
         while (true) {
             Definition definition = definitions.createDefinition();
             sources = new RandomSources(random, ID_COUNT, seed % 2 == 0);
             loadOldShards(definition.layout(), random.nextInt(3) == 0);
-            if ((seed % 4 == 3 && random.nextBoolean()) || !hasUnindexedDocuments()) {
+            if (seed % 3 == 2 || !hasUnindexedDocuments()) {
                 return definition;
             }
             closeOldShards();
@@ -200,7 +201,9 @@ class BuildEquivalenceTest {
     }
 
     private BuildResult buildShard(Layout old, BuiltShardFixture shard, boolean links, Path target) throws IOException {
-        PartitionBuilder builder = new PartitionBuilder(node, shard.id, random.nextBoolean() ? 1 << 20 : 100 << 10);
+        // The smallest buffer yields a run per document, and sorts points in temporary files.
+        long bufferBytes = random.nextInt(12) == 0 ? 100 : random.nextBoolean() ? 100 << 10 : 1 << 20;
+        PartitionBuilder builder = new PartitionBuilder(node, shard.id, bufferBytes);
         List<Path> partitions = new ArrayList<>();
         for (int number = 0; number < oldShards.size(); number++) {
             long start =

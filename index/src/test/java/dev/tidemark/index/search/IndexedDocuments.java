@@ -60,7 +60,7 @@ final class IndexedDocuments {
                     if (!includesUpdatedPoints && put.seqNo() != put.contentSeqNo()) {
                         lines.removeIf(line -> line.contains(" point "));
                     }
-                    lines.add(List.of(put.seqNo(), put.version(), put.externalVersion())
+                    lines.add("_source " + List.of(put.seqNo(), put.version(), put.externalVersion())
                             + new String(put.source(), UTF_8));
                     linesById.merge(put.id(), lines, (_, _) -> List.of("the id has several documents"));
                     Collections.sort(lines);

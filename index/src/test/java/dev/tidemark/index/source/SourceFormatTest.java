@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -18,10 +19,15 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.SegmentReadState;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +101,42 @@ class SourceFormatTest {
             }
         }
         assertThat(detectedCount).isEqualTo(60);
+    }
+
+    @Test
+    void copiesEncodedValuesInAnyOrder() throws IOException {
+        writeDocuments(1, _ -> createText("word"));
+        try (DirectoryReader reader = DirectoryReader.open(directory)) {
+            SegmentReader input = (SegmentReader) reader.leaves().getFirst().reader();
+            SegmentWriteState state = new SegmentWriteState(
+                    null,
+                    directory,
+                    input.getSegmentInfo().info,
+                    input.getFieldInfos(),
+                    null,
+                    IOContext.DEFAULT,
+                    "copy");
+
+            new SourceFormat(200_000)
+                    .copyValues(
+                            state,
+                            List.of(() -> input.getBinaryDocValues(StoredDocuments.SOURCE_FIELD)),
+                            new int[] {DOC_COUNT},
+                            _ -> 0,
+                            docId -> DOC_COUNT - 1 - docId);
+
+            try (SourceReader copy = new SourceReader(
+                    new SegmentReadState(directory, state.segmentInfo, state.fieldInfos, IOContext.DEFAULT, "copy"))) {
+                SourceReader.Values values = (SourceReader.Values) copy.getBinary(null);
+                assertThat(values.getSelection().table()).isSameAs(readTable());
+                for (int id = 0; id < DOC_COUNT; id++) {
+                    assertThat(new StoredDocuments(input)
+                                    .readContent(values, id, id)
+                                    .source())
+                            .isEqualTo(new BytesRef(sources[id]));
+                }
+            }
+        }
     }
 
     private byte[] createText(String prefix) {
