@@ -20,6 +20,7 @@ A relay beyond a region's three voting relays is a leaf relay: it copies the log
 The leader keeps `number_of_replicas + 1` copies of each shard on distinct nodes, or one on every active index node if
 there are fewer. Each node gets a share of each index's copies in proportion to its `weight` in `cluster.yaml`.
 The shares are rounded so that the totals over all indexes follow the weights too. Copies also spread over [zones](../../docs/membership.md#zones). Measured load moves nothing.
+Once the counts have settled, a node [exchanges a shard](../placement-by-size.md) with one that has under 80% of its documents per weight.
 
 A search is cheapest if the nodes hold identical groups of shards. A new generation has such groups if the weights are equal and the
 node count is a multiple of the copy count. Later moves keep to the groups where they can, but no copy moves only for that.

@@ -8,6 +8,9 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.home.catalog.ShardExchange.Move;
+import dev.tidemark.home.catalog.ShardExchange.SizedNode;
+import dev.tidemark.home.catalog.ShardExchange.SizedShard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -139,6 +142,9 @@ final class ShardBalancer {
                     .toList()) {
                 balanceCopies(placement, evensTotals);
                 evensTotals &= placement.shards().stream().allMatch(shard -> countRecovering(placement, shard) == 0);
+            }
+            if (remainingMoveCount >= 2 && incomingCounts.isEmpty() && canAddLoad()) {
+                exchangeShardsBySize();
             }
         }
         return new MembershipEditor(editor).mapGenerations((index, generation) -> {
@@ -322,8 +328,48 @@ final class ShardBalancer {
                 .filter(node -> !isBusy(node));
     }
 
+    /** Equal copy counts can leave all large indexes on the same nodes. */
+    private void exchangeShardsBySize() {
+        Map<String, List<SizedShard>> shardsByNode = new HashMap<>();
+        for (Placement placement : placements.values()) {
+            for (ShardId shard : placement.shards()) {
+                SizedShard sized = new SizedShard(shard, countDocuments(placement, shard));
+                placement
+                        .getNodes(shard)
+                        .forEach(node -> shardsByNode
+                                .computeIfAbsent(node, _ -> new ArrayList<>())
+                                .add(sized));
+            }
+        }
+        List<SizedNode> nodes = targets.stream()
+                .map(node ->
+                        SizedNode.createNode(node, loads.getWeight(node), shardsByNode.getOrDefault(node, List.of())))
+                .toList();
+        ShardExchange.findExchange(nodes, this::isExchangeable).ifPresent(exchange -> {
+            for (Move move : List.of(exchange.large(), exchange.small())) {
+                removeCopy(getPlacement(move.shard()), move.shard(), move.source());
+                addCopy(getPlacement(move.shard()), move.shard(), move.target());
+            }
+        });
+    }
+
+    private boolean isExchangeable(Move move) {
+        Placement placement = getPlacement(move.shard());
+        return !placement.getNodes(move.shard()).contains(move.target())
+                && placement.getRemovalCost(move.source()) + placement.getAdditionCost(move.target()) <= 0
+                && isCurrent(move.source(), move.shard())
+                && canBalance(placement, move.shard(), move.source(), move.target());
+    }
+
+    private Placement getPlacement(ShardId shard) {
+        return Objects.requireNonNull(placements.get(new GenerationId(shard.indexId(), shard.generation())));
+    }
+
     private long getShardDocumentCount(Placement placement) {
-        ShardId shard = placement.shards().getFirst();
+        return countDocuments(placement, placement.shards().getFirst());
+    }
+
+    private long countDocuments(Placement placement, ShardId shard) {
         return placement.getNodes(shard).stream()
                 .map(node -> reports.get(new Copy(node, shard)))
                 .filter(Objects::nonNull)

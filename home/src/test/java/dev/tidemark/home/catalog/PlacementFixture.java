@@ -18,6 +18,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,11 @@ abstract class PlacementFixture {
     RegionCapacity capacity = RegionCapacity.UNLIMITED;
     final Set<String> downNodes = new HashSet<>();
     final Set<Copy> currentCopies = new HashSet<>();
+    final Map<Long, Long> shardDocumentCountsByIndexId = new HashMap<>();
+
+    long countDocuments(Copy copy) {
+        return shardDocumentCountsByIndexId.getOrDefault(copy.shard().indexId(), 0L);
+    }
 
     void reconcileFully() {
         for (int step = 0; step < 200; step++) {
@@ -67,7 +73,15 @@ abstract class PlacementFixture {
                 .filter(currentCopies::contains)
                 .forEach(copy -> replicas.get(copy.node())
                         .add(new ReplicaStatus(
-                                copy.shard(), ReplicaStatus.Phase.STREAMING, List.of(point), 0, 0, 0, 0, 0, null)));
+                                copy.shard(),
+                                ReplicaStatus.Phase.STREAMING,
+                                List.of(point),
+                                0,
+                                0,
+                                0,
+                                countDocuments(copy),
+                                0,
+                                null)));
         replicas.keySet().removeAll(downNodes);
         LinkStatus link = new LinkStatus(null, null, List.of(), point.seqNo(), 0, 0, 0, false);
         RegionStatus status =
