@@ -103,3 +103,8 @@ Considered and left:
 ## Leaked buffers
 Netty now tracks every buffer in the unit tests, and in the nodes of `ApiRegressionIT`. The level is `simple` with a sampling interval of 1, which records only the allocation; `paranoid` records every access.
 `BufferLeakExtension` forces a collection after each class. It found no leak in 0.5.0.
+
+## `bin/test --quick`
+It runs the same processes after an incremental build, with one fork for four cores, 200 seeds and one audit of 45 s. Its unit tests use only the first compiler: the tests of `gateway` and `index` then took 203 and 290 CPU seconds. With both
+compilers they had used 263 and 348 well before their ends. One whole run took 15 minutes and 2,550 CPU seconds on four cores, including 660 s in six cases that failed or stalled until a timeout. No run on eight cores has been timed,
+so the goal of five minutes is not shown. By that CPU time it is missed narrowly at best.

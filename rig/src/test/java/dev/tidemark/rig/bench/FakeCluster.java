@@ -101,10 +101,11 @@ final class FakeCluster implements AutoCloseable {
             case "_update" -> response = executeWrite("update", path[3], body);
             case "_doc" -> response = executeWrite(method.equals("DELETE") ? "delete" : "index", path[3], body);
             case "_search" -> {
-                executeSearch(Json.MAPPER.readTree(body), response);
-                if (response.has("aggregations") && defect == Defect.REFUSED_FACETS) {
+                JsonNode request = Json.MAPPER.readTree(body);
+                executeSearch(request, response);
+                if (request.has("aggs") && defect == Defect.REFUSED_FACETS) {
                     response.put("status", 429);
-                } else if (response.has("aggregations") && defect == Defect.SLOW_FACETS) {
+                } else if (request.has("aggs") && defect == Defect.SLOW_FACETS) {
                     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(110));
                 }
             }

@@ -55,8 +55,11 @@ class BatchJobSimulationTest {
 
         assertThat(startLagMs).isLessThan(3_000);
         assertThat(lagMs).isLessThanOrEqualTo(idleLagMs + 150);
+        assertThat(savedBatchCount / 10).isGreaterThanOrEqualTo(CAPACITY * 7 / 10);
+        // One bulk of 1,000 changes the rate of 10 s by 5% of the capacity, so a higher limit needs a longer time.
+        assertThat(measureDeleteLagMs(20)).isLessThanOrEqualTo(idleLagMs + 150);
+        assertThat(savedBatchCount / 30).isGreaterThan(CAPACITY * 72 / 100);
         assertThat(failedDeleteCount).isZero();
-        assertThat(savedBatchCount / 10).isGreaterThan(CAPACITY * 7 / 10);
     }
 
     private void sendBulks(GatewayNode gateway, int bulkSize) {
