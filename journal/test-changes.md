@@ -1181,7 +1181,6 @@ The excuse cannot return to one tick, because which ticks a relay knows depends 
 | `HttpServerTest.reservesTheMemoryForFormattingAResponse` | It rounds its ratio to nine decimals. With one core the heap gave 19, and a setting takes 18. |
 | `HomeRoleTest`, `DocumentStoreTest` | One new case each. They fail if `HomeRole` flushes the store without syncing the channel, and if RocksDB's flush is not atomic. Both defects were planted to confirm that. |
 
-<<<<<<< HEAD
 ## The oldest running release, and the fixes of leaks
 
 No second reader yet. [The decision](oldest-running-release.md) has the reasons.
@@ -1197,9 +1196,8 @@ No second reader yet. [The decision](oldest-running-release.md) has the reasons.
 | `ExportTargetTest` | Its stub answers as a gateway of 0.5.0. |
 | `ScriptedUpdateTest.hasOneStatusWhateverTheSizeOfAVeryLongHiddenValue`, `RestoredRevocationTest.repeatsTheRevocationsOfARegionThatMissedTheReseed` | Expected failures that now pass, with more cases |
 | `wire-schema.txt` | Stricter: it was still that of 0.4.0, and is now that of 0.5.0, without three properties that only 0.3.0 read. |
-=======
+
 ## The rate of a batch job
 
 `BatchJobSimulationTest` demanded over 1,400 writes/s in one window of 10 s. With bulks of 1,000, one bulk is 100 writes/s. A change outside flow control shifted the simulation, and that window went from 1,500 to 1,400.
 The eight later windows had 1,400 to 1,800 before that change, and 1,600 each after it. The test now demands at least 1,400 in the first window, **which accepts one bulk less**, and over 1,440 through 30 s, which is new. It also limits the lag in the added 20 s. No second reader yet.
->>>>>>> bbaf885b (Measure the rate of a batch job over 30 s as well)
