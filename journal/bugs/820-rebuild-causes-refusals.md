@@ -33,3 +33,8 @@ Two earlier attempts with Poisson arrivals showed nothing: they were ended befor
 **Cost.** A lasting overload slows a rebuild by another third or more.
 
 **Tests.** `CpuSchedulerTest.rebuildPausesWhileSearchesAreCloseToBeingRefused` and `lastingCongestionPausesARebuildForAThirdOfTheTime`.
+
+## Since 0.6.0
+
+The timer, the pause and their three tests are gone: a rebuild [keeps `rebuild.cpu_ratio`](../node-resources.md#the-rebuilds-share) of the cores. A region
+that has less to spare refuses searches during a rebuild, until the operator lowers that setting. `OverloadTest` checks that the rebuild takes no more.

@@ -441,7 +441,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [761](761-ready-before-recovery.md) | fixed | promise | `/_ready` is 200 before the node has recovered. | GatewayRoleTest |
 | [762](762-hibernate-search-does-not-boot.md) | fixed | promise | Hibernate Search does not boot. | IndexExpressionTest, IndexConditionTest, ClientExamplesIT |
 | [780](780-recover-deletes-new-index.md) | fixed | loss | Given a backup of the recovered home, `recover` deletes an index that was created there. | `operator_recover_deletes_new_index` |
-| [820](820-rebuild-causes-refusals.md) | fixed | promise | A rebuild makes a busy region refuse searches. | CpuSchedulerTest, StarvationTimerTest |
+| [820](820-rebuild-causes-refusals.md) | fixed | promise | A rebuild makes a busy region refuse searches. | CpuSchedulerTest, OverloadTest |
 | [821](821-rebuild-leaves-cores-idle.md) | open | promise | A rebuild takes many minutes beside idle cores. Remaining: seven minutes or more at the regional peak, because one node indexes each shard. | `rebuild_leaves_copies_idle`; fixed part: ParallelLoadTest, CpuSchedulerTest |
 | [800](800-value-count-selects-from-empty-sample.md) | fixed | promise | Every `value_count` aggregation gets 400. | SearchPageTest |
 | [801](801-weekly-count-differs-from-opensearch.md) | fixed | wrong | No bug of Tidemark: one weekly count differed from OpenSearch's, which was wrong. | none |

@@ -28,8 +28,7 @@ writes only once the region has built every shard. If the indexing replica is lo
 which is about a minute old at most. A shard is indexed by one thread and flushed by another, so two or more shards per node use the cores best.
 
 All work for the new generation is [background work](../../docs/architecture.md#threads): its scan, live writes, flushes, merges and peer copies. It
-uses the cores that searches and the serving generation leave idle. While searches queue, it keeps 1/32 of the cores, an eighth after two minutes, or up to half if it needs
-that to follow the live writes. A generation that is
+uses the cores that searches and the serving generation leave idle. While searches queue, it keeps `rebuild.cpu_ratio` of the cores. A generation that is
 kept for a rollback has the priority of a serving one, so a rollback also works while searches overload the new layout.
 
 ## States

@@ -93,10 +93,10 @@ index node, one `CpuScheduler` runs everything else, in these classes:
 | class | work | rule |
 | --- | --- | --- |
 | `apply` | Live records, snapshots, flushes, spills of updates and smaller merges of a serving generation | Never waits. A backlog of searches leaves it the cores that it needs, up to half. |
-| `search` | Searches and lookups, on at most `search.threads` | Yields to `apply` between reads. A later round precedes new reads. Once reads have queued for 100 ms throughout a second, those beyond eight per thread get 429 after 200 ms. |
+| `search` | Searches and lookups, on at most `search.threads` | Yields to `apply` between reads. A later round precedes new reads. [Cost classes](../node-resources.md#shedding) share the threads equally. Once one has queued for 25 ms throughout a second, and over eight reads per thread wait, its reads get 429 if they would wait 50 ms. |
 | `storage` | Commits, scrubs and peer copies of a serving generation | Eight threads |
-| `maintenance` | Merges of 512 MB or more, merges of update files, and backfills, of a serving generation | Yields every 0.25 ms to the classes above and to all other threads. It keeps a sixteenth of the cores. Its large merges also sleep for queued searches as `background` does, and on a saturated node for a rebuild. |
-| `background` | Everything for a generation that neither serves nor is kept for a rollback | Yields likewise, and sleeps while a search has been queued for 10 ms. It then keeps 1/32 of the cores. Once it has lacked an eighth for two minutes, it keeps that, or half while a step of its live records has taken over 200 ms. It pauses while a backlog of searches has queued for 50 ms, for the first 10 s of every 30. It does not yield while a live record waits for its permit for an oversized document. |
+| `maintenance` | Merges of 512 MB or more, merges of update files, and backfills, of a serving generation | Yields every 0.25 ms to the classes above and to all other threads. It keeps a sixteenth of the cores. Its large merges also sleep for queued searches as `background` does. |
+| `background` | Everything for a generation that neither serves nor is kept for a rollback | Yields likewise, and sleeps while a search has been queued for 10 ms. It keeps `rebuild.cpu_ratio` of the cores, or half while a step of its live records has taken over 200 ms and no search is delayed. It does not yield while a live record waits for its permit for an oversized document. |
 
 Yielding is cooperative, so all of these threads have normal priority, and running tasks change their class at a cutover. A lasting
-search overload slows a rebuild, and does not stop it. While searches queue, the minimum shares above are 1/32 for the first two minutes.
+search overload slows a rebuild, and does not stop it.

@@ -10,6 +10,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.junit.jupiter.api.Test;
 
 /** Checks the dependencies between the packages of the main code. The poms check those between modules. */
@@ -40,6 +41,22 @@ class PackageDependencyTest {
                 .orShould()
                 .accessTargetWhere(target(nameMatching("unwrap|getDelegate"))
                         .and(targetOwner(assignableTo("org.apache.lucene.index.FilterLeafReader"))))
+                .check(MAIN_CLASSES);
+    }
+
+    /** The exceptions need a larger stack, or a shutdown hook. */
+    @Test
+    void nodesCreatePlatformThreadsOnlyThroughTheirResources() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("dev.tidemark.rig..", "dev.tidemark.tools..")
+                .and()
+                .haveNameNotMatching(".*\\.(Threads|DocumentIndexer|NodeProcess)")
+                .should()
+                .accessTargetWhere(target(nameMatching("ofPlatform|new(Fixed|Cached|Single|Scheduled)Thread.*"))
+                        .or(target(name("<init>"))
+                                .and(targetOwner(
+                                        assignableTo(Thread.class).or(assignableTo(ThreadPoolExecutor.class))))))
                 .check(MAIN_CLASSES);
     }
 

@@ -6,18 +6,16 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.ThreadPriority;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.RangeScan;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Answers backfill requests from this node's store, leader or not, on half of the cores, or on all for generated rows. Thread-safe. */
@@ -31,25 +29,21 @@ final class BackfillService implements AutoCloseable {
 
     private final EventLoop loop;
     private final DocumentStore store;
-    private final ExecutorService executor;
+    private final ThreadPoolExecutor executor;
     private final Counter sentDocuments;
 
     BackfillService(RoleContext context, DocumentStore store) {
         this.store = store;
         loop = context.loop();
         int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / (store.hasGeneratedRows() ? 1 : 2));
-        ThreadFactory threads =
-                Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
+        ThreadFactory threads = Threads.createFactory("home-backfill");
         ThreadFactory bulkThreads = ThreadPriority.createBulkFactory(threads);
         AtomicBoolean hasNormalThread = new AtomicBoolean();
-        executor = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
-                // One thread keeps its normal priority, which guarantees a share on a saturated node (I7).
-                worker -> (hasNormalThread.getAndSet(true) ? bulkThreads : threads).newThread(worker));
+        // One thread keeps its normal priority, which guarantees a share on a saturated node (I7). So it must not end.
+        ThreadFactory mixedThreads =
+                worker -> (hasNormalThread.getAndSet(true) ? bulkThreads : threads).newThread(worker);
+        executor = Threads.createBoundedPool(mixedThreads, threadCount, MAX_QUEUED_REQUEST_COUNT);
+        executor.allowCoreThreadTimeOut(false);
         sentDocuments = context.metrics().counter("tidemark.home.backfill.documents");
         context.endpoint()
                 .onRequest(

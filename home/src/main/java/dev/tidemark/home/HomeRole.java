@@ -6,6 +6,7 @@ import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.catalog.EpochCause;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.core.settings.HomeSettings;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.consensus.member.RaftReplicatedLog;
@@ -31,8 +32,6 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,8 +70,8 @@ public final class HomeRole implements AutoCloseable {
         corruptionCounter = context.metrics().counter("tidemark.home.store.corruptions");
         sequencerLoop = new ThreadEventLoop("home-sequencer", context.settings().get(CoreSettings.TIMER_SCALE));
         context.endpoint().watchLoop(sequencerLoop);
-        workers = createWorkers("home-worker-");
-        deferredCheckWorkers = createWorkers("home-deferred-check-");
+        workers = createWorkers("home-worker");
+        deferredCheckWorkers = createWorkers("home-deferred-check");
         channel = HomeChannel.open(context, directory.resolve("channel"));
         store = new DocumentStore(
                 directory.resolve(STORE_DIRECTORY),
@@ -121,15 +120,8 @@ public final class HomeRole implements AutoCloseable {
     }
 
     /** The sequencer bounds the queue, by its requests, its slices and its uncommitted batches. */
-    private ExecutorService createWorkers(String namePrefix) {
-        return new ThreadPoolExecutor(
-                workerCount,
-                workerCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+    private ExecutorService createWorkers(String name) {
+        return Threads.createPool(name, workerCount);
     }
 
     private static long computeStoreMemory(RoleContext context) {

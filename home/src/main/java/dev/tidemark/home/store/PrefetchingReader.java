@@ -1,10 +1,9 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.core.ApiException;
-import java.util.concurrent.ArrayBlockingQueue;
+import dev.tidemark.core.runtime.Threads;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -81,15 +80,9 @@ public final class PrefetchingReader implements DocumentReader {
     }
 
     private static Executor createPool() {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                THREAD_COUNT,
-                THREAD_COUNT,
-                1,
-                TimeUnit.MINUTES,
-                new ArrayBlockingQueue<>(MAX_QUEUED_LOOKUP_COUNT),
-                Thread.ofPlatform().name("home-prefetch-", 0).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
-        pool.allowCoreThreadTimeOut(true);
+        ThreadPoolExecutor pool = Threads.createBoundedPool(
+                Threads.createFactory("home-prefetch"), THREAD_COUNT, MAX_QUEUED_LOOKUP_COUNT);
+        pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         return pool;
     }
 }

@@ -1,9 +1,9 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.runtime.Threads;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
@@ -19,8 +19,7 @@ final class RangeCompactor implements AutoCloseable {
     private final List<ColumnFamilyHandle> families;
     private final CompactRangeOptions options =
             new CompactRangeOptions().setExclusiveManualCompaction(false).setCanceled(false);
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("home-store-compactor").daemon().factory());
+    private final ExecutorService executor = Threads.createPool("home-store-compactor", 1);
 
     RangeCompactor(RocksDB db, List<ColumnFamilyHandle> families) {
         this.db = db;

@@ -6,13 +6,13 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.core.runtime.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -42,10 +42,10 @@ public final class StoreWriter implements AutoCloseable {
     private final AtomicBoolean flushRequested = new AtomicBoolean();
     private volatile long lastCatchUpNanos = System.nanoTime() - WARMING_DELAY.toNanos();
     private final ThreadEventLoop loop = new ThreadEventLoop("home-store-writer");
-    private final ExecutorService encoders = Executors.newFixedThreadPool(
+    private final ExecutorService encoders = Threads.createPool(
+            "home-store-encoder",
             // Compression limits a follower's catch-up. At the live rate, one thread at a time is busy.
-            Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 12),
-            Thread.ofPlatform().name("home-store-encoder-", 0).daemon().factory());
+            Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 12));
 
     // Guarded by this.
     private List<StoreUpdate> group = new ArrayList<>();

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.resources.CurrentTask;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.mapping.Schema;
@@ -67,8 +68,7 @@ final class SegmentLoader {
         batches.add(batch);
         if (threads.isEmpty() || (idleThreadCount == 0 && batches.size() > 1 && threads.size() < maxThreadCount)) {
             threads.add(CompletableFuture.runAsync(
-                    new Worker()::runBatches,
-                    Thread.ofPlatform().name("index-load").daemon()::start));
+                    new Worker()::runBatches, task -> Threads.startThread("index-load", task)));
         }
         notifyAll();
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.core.settings.LivenessTimeouts;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -34,10 +35,7 @@ final class ThreadWatchdog implements AutoCloseable {
         this.threads = threads;
         threads.control().forEach(executor -> probes.add(new Probe(executor, LivenessTimeouts.BLOCKED_THREAD_TIMEOUT)));
         threads.data().forEach(executor -> probes.add(new Probe(executor, LivenessTimeouts.BLOCKED_THREAD_TIMEOUT)));
-        thread = Thread.ofPlatform()
-                .name("transport-watchdog")
-                .daemon()
-                .start(() -> runChecks(CHECK_INTERVAL.multipliedBy(timerScale)));
+        thread = Threads.startThread("transport-watchdog", () -> runChecks(CHECK_INTERVAL.multipliedBy(timerScale)));
     }
 
     void watchLoop(Executor loop) {

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus.ratis;
 
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
+import dev.tidemark.core.runtime.Threads;
 import dev.tidemark.core.runtime.UnreadableFileException;
 import dev.tidemark.home.consensus.BlockingFutures;
 import dev.tidemark.home.consensus.LogPosition;
@@ -16,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -140,8 +140,8 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
         List<Callable<SegmentScan>> tasks = segments.stream()
                 .<Callable<SegmentScan>>map(segment -> () -> segment.scanEntries(durable))
                 .toList();
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                Math.min(Runtime.getRuntime().availableProcessors(), MAX_SCAN_THREAD_COUNT))) {
+        try (ExecutorService threads = Threads.createPool(
+                "raft-log-scan", Math.min(Runtime.getRuntime().availableProcessors(), MAX_SCAN_THREAD_COUNT))) {
             List<SegmentScan> scans = new ArrayList<>();
             for (Future<SegmentScan> scan : tasks.stream().map(threads::submit).toList()) {
                 scans.add(BlockingFutures.awaitResult(scan));

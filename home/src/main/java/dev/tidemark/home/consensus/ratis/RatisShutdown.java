@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus.ratis;
 
+import dev.tidemark.core.runtime.Threads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
@@ -55,8 +56,7 @@ public final class RatisShutdown {
             stopThreads();
         };
         CompletableFuture<Boolean> closed = CompletableFuture.runAsync(
-                        shutdown,
-                        task -> Thread.ofPlatform().daemon().name("raft-close").start(task))
+                        shutdown, task -> Threads.startThread("raft-close", task))
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         while (closed.copy()
