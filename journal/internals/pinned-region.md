@@ -27,7 +27,7 @@ Until the last 5 s of the warm-up, every process may use all of `--cores`, which
 ## The report
 
 It has search p99, lag and failures for every 5 s, the main lines of `bench`, and, before and during the event, an index
-node's cores by thread name and its JVM pauses. The exit code is that of `bench`.
+node's cores by thread name and its JVM pauses. Its last line has the CPU time per search, in the search threads and in the gateways. The exit code is that of `bench`.
 
 | file in `--dir` | contents |
 | --- | --- |

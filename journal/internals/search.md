@@ -27,7 +27,7 @@ is fresh as of that time once the point covers the answer.
 | situation | behaviour |
 | --- | --- |
 | Normal | A gateway chooses among the replicas that hold the read's watermark, by their recent latency and its calls in flight, and prefers few nodes, and one in its own process that answers within 20 ms. Each further node costs about as much CPU as searching a shard of 3 million listings, so nodes with the same groups of shards are the cheapest. |
-| Several nodes answer | Each sends the sort keys of its best hits, and the sources of a little more than its expected share of the page. The gateway fetches any other hit of the page in a second round. |
+| Several nodes answer | Each sends the sort keys of its best hits, and the sources of a little more than its expected share of the page. The gateway fetches any other hit of the page in a second round. In an order without scores, a node with a small share [collects only that share with a margin](../search-fan-out.md), and the gateway repeats the search if that was too few. |
 | A node stalls or is paused | New calls avoid it within milliseconds of the first unanswered one. An idle gateway detects it after 1.5 s. A call that has taken 50 ms is also sent to another replica. Such hedges, and retries after a 429, add at most 5% to a gateway's calls, unless the node has stopped answering heartbeats. |
 | No responsive replica holds the watermark | The read is repeated at newer watermarks for 3 s, and then gets 503. A call that is already at the only replica first waits up to 5 s for it. |
 | A node is new, restarted or slow | It gets duplicates of searches, one at a time from each gateway, which warm it up and which no client waits for. It gets real searches as its latency approaches that of the others. |
