@@ -16,6 +16,7 @@ A partition is a commit with one hash range of a new shard, built from one snaps
 | Polling | Every 200 ms, an empty replica asks its peers and the nodes of its old shards for their partitions and builds. A report counts for 3 s. | `PartitionCollector`, `ReportTable` |
 | Dividing | An old shard has one partition for every four build slots of its nodes, of at least 100,000 documents and at most `rebuild.partition_documents`. A slot has up to four threads, with 96 MB of heap each. | `PartitionPlanner`, `BuildLimits` |
 | Assigning | The first collecting replica in placement order gives each missing range to the least loaded node that has a current snapshot of it. | `PartitionPlanner` |
+| Linking | If the shard count is unchanged, a replica whose node has the old shard builds all of it by itself, with hard links to the unchanged files. It does so if that takes at most half of the CPU time of a build, or if a build would not fit. | `PartitionHost`, `ShardStorage.prefersLinks` |
 | Repeating | An idle node repeats a build that has taken 5 s more than twice the median time per document. The slower one is cancelled. | `PartitionPlanner` |
 | Fetching | A replica fetches two partitions at a time, each at up to 315 MB/s, and links those of its own node. One that has none yet, or would need a new build, copies an exact peer instead. | `CommitCopy` |
 | Replaying | The assembled commit is at the oldest partition's tick, and is exact from the newest one's. | `ShardApplier`, `PartitionFilter` |
@@ -27,8 +28,8 @@ One replica of each shard indexes the documents. The others prefetch its commits
 writes only once the region has built every shard. If the indexing replica is lost, another continues from the last commit that it has fetched,
 which is about a minute old at most. A shard is indexed by one thread and flushed by another, so two or more shards per node use the cores best.
 
-All work for the new generation is [background work](../../docs/architecture.md#threads): its scan, live writes, flushes, merges and peer copies. It
-uses the cores that searches and the serving generation leave idle. While searches queue, it keeps `rebuild.cpu_ratio` of the cores. A generation that is
+All work for the new generation is [background work](../../docs/architecture.md#threads): its builds, live writes, flushes, merges and peer copies. It
+uses the cores that searches and the serving generation leave idle. It keeps `rebuild.cpu_ratio` of the cores whatever the searches need. A generation that is
 kept for a rollback has the priority of a serving one, so a rollback also works while searches overload the new layout.
 
 ## States
@@ -50,6 +51,9 @@ A region does not wait for every replica:
 | Behind | 60 s after each shard first had two or more current replicas, and more of them than lagging ones |
 
 Every 30 s the leader [logs](../../docs/monitoring.md) the replicas that a cutover waits for, and their nodes log what each is doing.
+
+`eta_ms` extrapolates the indexed documents, and adds a third of the backlog that the replicas must then replay. The first page of a dry run estimates each region from the size
+of its shards, for two spare cores per node and 140 Mbit/s from home (`RebuildEstimator`). Its `method` is `copy`, `reindex_fields`, `reindex_all` or `backfill`.
 
 ## Too little disk space
 

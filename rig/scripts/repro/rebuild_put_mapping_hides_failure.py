@@ -18,7 +18,7 @@ def reproduce() -> list[str]:
         summary = f"the rebuild is {state}, and PUT _mapping returned {response.status}: {response.body}"
         print(summary)
         if IS_CONTROL:
-            return [] if response.body == {"acknowledged": True} else [summary]
+            return [] if response.body == {"acknowledged": True, "rebuild_generation": 2} else [summary]
         return [] if response.status == 400 and "coat-1" in str(response.body) else [summary]
 
 

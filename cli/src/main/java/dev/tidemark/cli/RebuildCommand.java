@@ -113,7 +113,8 @@ final class RebuildCommand implements Callable<Integer> {
 
     @Option(
             names = "--dry-run",
-            description = "Lists the mapping changes and every document that would not fit, and starts nothing.")
+            description =
+                    "Lists the mapping changes, the estimated costs and every document that would not fit, and starts nothing.")
     boolean dryRun;
 
     @Option(
@@ -301,6 +302,13 @@ final class RebuildCommand implements Callable<Integer> {
                 page.required("field_changes")
                         .forEachEntry((field, change) -> display.printMessage(
                                 LiveDisplay.escapeControls("field [" + field + "] " + change.asString())));
+                page.path("regions")
+                        .forEachEntry((region, estimate) -> display.printMessage("%s: %s, about %,d MB and %,d s"
+                                .formatted(
+                                        region,
+                                        estimate.required("method").asString(),
+                                        estimate.required("estimated_bytes").asLong() >> 20,
+                                        estimate.required("estimated_seconds").asLong())));
             }
             for (JsonNode document : page.required("rejected")) {
                 display.printMessage(LiveDisplay.escapeControls(

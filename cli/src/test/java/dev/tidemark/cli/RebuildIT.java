@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Rebuilds while documents change. Tiny chunks make each backfill last many round trips. The first index is loaded
+ * Rebuilds while documents change. Tiny chunks and partitions make each rebuild last many round trips. The first index is loaded
  * below 2^31 in the low bits of {@code seq_no}, and the later writes cross it.
  */
 class RebuildIT {
@@ -43,6 +43,7 @@ class RebuildIT {
                         .indexNodeCount(4)
                         .setting("log.first_seq_no", Long.toString(BASE_SEQ_NO + (1L << 31) - 1050))
                         .setting("backfill.chunk_bytes", "400b")
+                        .setting("rebuild.partition_documents", "100")
                         .setting("backfill.window_chunks", "2")
                         .setting("index.commit_interval", "500ms"));
     }
@@ -59,6 +60,29 @@ class RebuildIT {
         index.beginRebuild("{\"settings\": {\"number_of_shards\": 3}, \"source\": \"" + source + "\"}");
         index.changeDocumentsUntilCutover(2, cluster.listRegions());
         index.changeDocuments(10);
+        index.verifyRegions();
+    }
+
+    @Test
+    void regionThatBeginsPausedSwitchesOnceItIsResumed() throws IOException {
+        ModelIndex index = createIndex("paused");
+        String body = "{\"settings\": {\"number_of_shards\": 3}, \"regions\": [\"" + HOME + "\"]}";
+        assertThat(cluster.execute(REMOTE, "POST", "/paused/_rebuild/_dry_run", body)
+                        .requiredAt("/regions/" + REMOTE + "/method")
+                        .asString())
+                .isEqualTo("copy");
+        index.beginRebuild(body);
+        index.changeDocumentsUntilCutover(2, List.of(HOME));
+        assertThat(index.fetchRebuildStatus()
+                        .requiredAt("/regions/" + REMOTE + "/state")
+                        .asString())
+                .isEqualTo("paused");
+        assertThat(cluster.execute(REMOTE, "GET", "/_cat/shards/paused?format=json", "")
+                        .findValuesAsString("state"))
+                .contains("STARTED", "REBUILDING");
+
+        cluster.execute(REMOTE, "POST", "/paused/_rebuild/_resume?region=" + REMOTE, "");
+        index.changeDocumentsUntilCutover(2, cluster.listRegions());
         index.verifyRegions();
     }
 

@@ -42,12 +42,19 @@ record MappingUpdate(
         ObjectNode additions = request.parseBodyObject();
         Duration timeout = home.getTimeout(request);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        ObjectNode response = Json.MAPPER.createObjectNode();
         return home.callIdempotent(request, new GetCatalogRequest())
                 .thenComposeAsync(
                         current -> {
                             Supplier<CompletableFuture<Boolean>> rebuilder =
                                     () -> beginRebuild(request, current, additions, arrival)
-                                            .thenCompose(begun -> awaitMappings(request, begun.catalog(), timeout));
+                                            .thenCompose(begun -> {
+                                                if (begun.catalog().seqNo()
+                                                        != current.catalog().seqNo()) {
+                                                    response.put("rebuild_generation", getTargetNumber(begun, request));
+                                                }
+                                                return awaitMappings(request, begun.catalog(), timeout);
+                                            });
                             if (!appliesInPlace(current.catalog(), request.getIndexName(), additions)) {
                                 return rebuilder.get();
                             }
@@ -70,8 +77,14 @@ record MappingUpdate(
                 .thenCompose(served -> served && additions.has(StoredDocuments.SOURCE_FIELD)
                         ? awaitSourceFilter(request, Duration.ofNanos(deadlineNanos - System.nanoTime()))
                         : CompletableFuture.completedFuture(served))
-                .thenApply(served ->
-                        RestResponse.ofJson(200, Json.MAPPER.createObjectNode().put("acknowledged", served)));
+                .thenApply(served -> RestResponse.ofJson(200, response.put("acknowledged", served)));
+    }
+
+    private static int getTargetNumber(CatalogResponse begun, RestRequest request) {
+        return begun.catalog()
+                .getIndex(request.getIndexName())
+                .getTargetGeneration()
+                .publicNumber();
     }
 
     /** Returns whether every region hides the fields within {@code timeout}. One that is cut off would return them after it reconnects. */

@@ -17,6 +17,7 @@ import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CatalogChangeSender;
 import dev.tidemark.protocol.home.DryRunRequest;
+import dev.tidemark.protocol.home.EstimateRebuildRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
 import dev.tidemark.protocol.home.PauseRebuildRequest;
@@ -27,6 +28,7 @@ import dev.tidemark.protocol.home.RollBackRebuildRequest;
 import dev.tidemark.protocol.home.RollBackRegionRequest;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tools.jackson.databind.node.ArrayNode;
@@ -132,7 +134,27 @@ public final class RebuildRoutes {
                             .forEach((id, reason) ->
                                     rejected.addObject().put("_id", id).put("reason", reason));
                     body.put("cursor", page.endHash() == HashRange.HASH_COUNT ? null : Long.toString(page.endHash()));
-                    return RestResponse.ofJson(200, body);
+                    return body;
+                })
+                .thenCompose(
+                        body -> startHash == 0 ? addEstimates(request, body) : CompletableFuture.completedFuture(body))
+                .thenApply(body -> RestResponse.ofJson(200, body));
+    }
+
+    private CompletableFuture<ObjectNode> addEstimates(RestRequest request, ObjectNode body) {
+        return home.callIdempotent(request, new GetCatalogRequest())
+                .thenCompose(current -> current.catalog().clusterVersion().hasRebuildControls()
+                        ? home.callIdempotent(
+                                request, new EstimateRebuildRequest(request.getIndexName(), request.getBody()))
+                        : CompletableFuture.completedFuture(new EstimateRebuildRequest.Result(Map.of())))
+                .thenApply(result -> {
+                    ObjectNode regions = body.putObject("regions");
+                    result.regions()
+                            .forEach((region, estimate) -> regions.putObject(region)
+                                    .put("method", estimate.method().name().toLowerCase(Locale.ROOT))
+                                    .put("estimated_bytes", estimate.byteCount())
+                                    .put("estimated_seconds", estimate.seconds()));
+                    return body;
                 });
     }
 

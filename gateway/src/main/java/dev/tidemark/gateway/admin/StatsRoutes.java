@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The endpoints {@code _stats} and {@code _cat/shards}: the sizes of the replicas that serve this region. */
+/** The endpoints {@code _stats} and {@code _cat/shards}: the sizes of the replicas that serve this region, and the list of those that it builds. */
 public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor workers) {
     private static final List<String> COLUMNS =
             List.of("index", "shard", "prirep", "state", "docs", "store", "ip", "node");
@@ -76,7 +76,7 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
             throw ApiException.illegalArgument("expected metrics among " + METRICS + ", got [" + metric + "]");
         }
         Access role = request.authorizeRequest();
-        return fetchReplicas(request).thenApply(replicas -> {
+        return fetchReplicas(request, false).thenApply(replicas -> {
             ObjectNode body = Json.MAPPER.createObjectNode();
             body.putObject("_shards")
                     .put("total", replicas.size())
@@ -136,16 +136,19 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
             throw ApiException.illegalArgument("[bytes] must be one of " + BYTE_UNITS + ", got [" + unit + "]");
         }
         Access role = request.authorizeRequest();
-        return fetchReplicas(request).thenApply(replicas -> {
+        return fetchReplicas(request, true).thenApply(replicas -> {
             ArrayNode rows = Json.MAPPER.createArrayNode();
             for (Replica replica : replicas) {
                 ShardStats stats = replica.stats();
                 String missingState = context.endpoint().isResponsive(replica.node()) ? "INITIALIZING" : "UNASSIGNED";
+                String state = stats == null ? missingState : "STARTED";
+                Generation active =
+                        replica.index().getActiveGeneration(context.node().region());
                 rows.addObject()
                         .put("index", replica.index().name())
                         .put("shard", Integer.toString(replica.shard().shardNumber()))
                         .put("prirep", replica.primary() ? "p" : "r")
-                        .put("state", stats == null ? missingState : "STARTED")
+                        .put("state", replica.shard().generation() == active.number() ? state : "REBUILDING")
                         .put("docs", stats == null ? null : Long.toString(stats.documentCount()))
                         .put(
                                 "store",
@@ -173,23 +176,32 @@ public record StatsRoutes(RoleContext context, RegionWaiter waiter, Executor wor
                 : Long.toString(byteCount >> (10 * BYTE_UNITS.indexOf(unit)));
     }
 
-    private CompletableFuture<List<Replica>> fetchReplicas(RestRequest request) {
+    private CompletableFuture<List<Replica>> fetchReplicas(RestRequest request, boolean includesRebuilds) {
         IndexExpression expression = IndexExpression.parseRequest(request, "{pattern}");
         return waiter.fetchReadPoint()
                 .thenComposeAsync(
                         point -> {
                             List<Replica> placed = new ArrayList<>();
+                            List<Replica> building = new ArrayList<>();
                             for (IndexMetadata index : expression.selectIndexes(point.catalog())) {
-                                Generation generation = index.getActiveGeneration(point.region());
-                                for (ShardId shard : index.listShards(generation)) {
-                                    generation
-                                            .listReplicaNodes(point.region(), shard.shardNumber())
-                                            .forEach(node -> placed.add(new Replica(index, shard, node, false, null)));
+                                placed.addAll(listReplicas(index, index.getActiveGeneration(point.region())));
+                                if (includesRebuilds
+                                        && index.listBuildingRegions().contains(point.region())) {
+                                    building.addAll(listReplicas(index, index.getNextGeneration(point.region())));
                                 }
                             }
-                            return measureReplicas(placed, point.tick().seqNo());
+                            return measureReplicas(placed, point.tick().seqNo())
+                                    .thenApply(measured -> Stream.concat(measured.stream(), building.stream())
+                                            .toList());
                         },
                         workers);
+    }
+
+    private List<Replica> listReplicas(IndexMetadata index, Generation generation) {
+        return index.listShards(generation).stream()
+                .flatMap(shard -> generation.listReplicaNodes(context.node().region(), shard.shardNumber()).stream()
+                        .map(node -> new Replica(index, shard, node, false, null)))
+                .toList();
     }
 
     /**

@@ -100,9 +100,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         // The number of an aborted or failed rebuild is not used again, because its chunks may still be in flight.
         int number = (index.rebuild() == null ? targetNumber : index.rebuild().generation()) + 1;
         List<Generation> generations = new ArrayList<>(index.generations());
-        // The generation that it replaces must not count as load, or the cutover would be followed by moves.
-        generations.add(new CatalogEditor(dropIndex(index.name()), seqNo, replicaCountsByRegion)
-                .createGeneration(number, layout, options.source())
+        generations.add(planGeneration(index, number, layout, options.source())
                 .withPausedRegions(listOtherRegions(options.regions())));
         boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
         int previousNumber = heldRegions.isEmpty()
@@ -134,6 +132,12 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 0,
                 missedGenerations);
         return putRebuild(index, generations, index.activeGenerations(), rebuild);
+    }
+
+    /** Places a further generation of {@code index}. The one that it replaces must not count as load, or the cutover would be followed by moves. */
+    public Generation planGeneration(IndexMetadata index, int number, Layout layout, Generation.Source source) {
+        return new CatalogEditor(dropIndex(index.name()), seqNo, replicaCountsByRegion)
+                .createGeneration(number, layout, source);
     }
 
     /** Lets {@code region}, or every region if it is null, switch once it is ready. */

@@ -21,6 +21,7 @@ import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogResponse;
 import dev.tidemark.protocol.home.CreateIndexRequest;
+import dev.tidemark.protocol.home.EstimateRebuildRequest;
 import dev.tidemark.protocol.home.RebuildOptions;
 import dev.tidemark.protocol.home.UpdateAliasesRequest;
 import dev.tidemark.protocol.home.UpdateDefinitionRequest;
@@ -128,6 +129,26 @@ final class CatalogService {
                 return checkSize(DefinitionEditor.addWrittenPaths(begun, name, unreportedPaths));
             };
         });
+    }
+
+    CompletableFuture<EstimateRebuildRequest.Result> estimateRebuild(EstimateRebuildRequest request) {
+        CatalogEditor editor = createEditor();
+        IndexMetadata index = editor.catalog().getIndex(request.indexName());
+        int indexingVersion = Layout.selectIndexingVersion(editor.catalog());
+        return parseOnWorker(() -> {
+                    ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
+                    Generation.Source source =
+                            RebuildOptions.extractOptions(body).source();
+                    Layout layout = Layouts.parseLayout(
+                            body, index.getTargetGeneration().layout(), term.settings(), indexingVersion);
+                    Map<Integer, EstimateRebuildRequest.Method> methods = new HashMap<>();
+                    for (Generation previous : index.generations()) {
+                        methods.put(
+                                previous.number(), RebuildEstimator.selectMethod(previous.layout(), layout, source));
+                    }
+                    return Map.entry(editor.planGeneration(index, 0, layout, source), methods);
+                })
+                .thenApply(plan -> rebuildEstimator.estimateRebuild(index, plan.getKey(), plan.getValue()));
     }
 
     /** A trial on a worker compiles the schemas. The transition repeats it on the newest catalog, whose written paths decide. */

@@ -14,6 +14,7 @@ import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.protocol.home.CatalogChangeRequest;
 import dev.tidemark.protocol.home.CheckWriteHoldRequest;
 import dev.tidemark.protocol.home.CompareCatalogRequest;
+import dev.tidemark.protocol.home.EstimateRebuildRequest;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
@@ -72,6 +73,9 @@ public final class LeaderService {
         registerHandler(
                 GetReplicationRequest.class,
                 (current, _) -> current.describeReplication(context.node().name()));
+        registerHandler(
+                EstimateRebuildRequest.class,
+                (current, request) -> current.getCatalogService().estimateRebuild(request));
         registerHandler(GetRebuildRequest.class, (current, request) -> current.describeRebuild(request.indexName()));
         registerHandler(
                 GetCatalogRequest.class,

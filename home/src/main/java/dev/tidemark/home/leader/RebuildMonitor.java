@@ -49,6 +49,10 @@ final class RebuildMonitor {
         long firstDocumentsDone;
         long firstProgressNanos;
 
+        /** The backlog of the slowest replica, or null while one has yet to assemble its partitions. */
+        @Nullable
+        Long backlogNanos;
+
         CutoverCondition condition = new CutoverCondition();
         boolean ready;
         boolean observed;
@@ -242,9 +246,19 @@ final class RebuildMonitor {
         long copiedCount = build.documentsDone - build.firstDocumentsDone;
         double elapsedMs = (loop.getNanoTime() - build.firstProgressNanos) / 1e6;
         Long etaMs = copiedCount > 0 && regions.isReachable(region)
-                ? Math.round(elapsedMs / copiedCount * (build.documentsTotal - build.documentsDone))
+                ? estimateRemainingMs(build, target, elapsedMs, copiedCount)
                 : null;
         return new RegionProgress(State.BUILDING, build.documentsDone, build.documentsTotal, etaMs);
+    }
+
+    /** The replicas of a local rebuild fetch and replay after the last document is indexed. */
+    private static long estimateRemainingMs(Build build, Generation target, double elapsedMs, long copiedCount) {
+        double indexingMs = elapsedMs / copiedCount * (build.documentsTotal - build.documentsDone);
+        double backlogMs = target.source() == Generation.Source.LOCAL ? elapsedMs + indexingMs : 0;
+        if (build.backlogNanos != null) {
+            backlogMs = build.backlogNanos / 1e6;
+        }
+        return Math.round(indexingMs + backlogMs * RebuildEstimator.REPLAY_TIME_RATIO);
     }
 
     /** The replicas' own total lacks each shard that has no chunk yet, so {@code activeDocumentCount} bounds it. */
@@ -260,6 +274,13 @@ final class RebuildMonitor {
             build.firstDocumentsDone = documentsDone;
             build.firstProgressNanos = loop.getNanoTime();
         }
+        long appliedSeqNo = replicas.values().stream()
+                .flatMap(copies -> copies.values().stream())
+                .filter(replica -> replica.getState() != ReplicaStatus.State.FAILED)
+                .mapToLong(ReplicaStatus::appliedSeqNo)
+                .min()
+                .orElse(0);
+        build.backlogNanos = appliedSeqNo == 0 ? null : timeline.getBacklogAgeNanos(appliedSeqNo, loop.getNanoTime());
         build.observed = true;
         build.documentsDone = documentsDone;
         build.documentsTotal = Math.max(documentsTotal, documentsDone);

@@ -25,6 +25,9 @@ import dev.tidemark.protocol.home.AllowCutoverRequest;
 import dev.tidemark.protocol.home.BeginRebuildRequest;
 import dev.tidemark.protocol.home.CatalogChange;
 import dev.tidemark.protocol.home.CreateIndexRequest;
+import dev.tidemark.protocol.home.EstimateRebuildRequest;
+import dev.tidemark.protocol.home.EstimateRebuildRequest.Method;
+import dev.tidemark.protocol.home.EstimateRebuildRequest.RegionEstimate;
 import dev.tidemark.protocol.home.GetCatalogRequest;
 import dev.tidemark.protocol.home.GetRebuildRequest;
 import dev.tidemark.protocol.home.GetReplicationRequest;
@@ -94,7 +97,9 @@ class RebuildTest {
         RebuildStatus.RegionProgress progress = getStatus().regions().get("eu");
         assertThat(progress.documentsDone()).isEqualTo(50);
         assertThat(progress.documentsTotal()).isEqualTo(200);
-        assertThat(progress.etaMs()).isBetween(3_000L, 3_500L);
+        assertThat(progress.etaMs())
+                .as("3 s of indexing, and a third of 4 s of replay")
+                .isBetween(4_300L, 4_800L);
 
         reportRegion(
                 "eu",
@@ -149,6 +154,26 @@ class RebuildTest {
             beginRebuild(body);
             home.call(new AbortRebuildRequest(INDEX_NAME));
         }
+    }
+
+    @Test
+    void estimatesTheMethodAndTheCostsOfEachRegionThatReports() {
+        DiskUsage usage = new DiskUsage(1, 1, 1)
+                .withShardSizes(List.of(new DiskUsage.ShardSize(getIndex().id(), 1, 3_500_000_000L)));
+        diskUsages = Map.of("eu-1", usage);
+        reportReady("eu");
+
+        assertThat(estimateRebuild("{'settings':{'number_of_shards':2,'number_of_replicas':2}}"))
+                .containsOnlyKeys("eu")
+                .containsValue(new RegionEstimate(Method.COPY, 10_500_000_000L, 44));
+        assertThat(estimateRebuild("{'source':'home'}").get("eu"))
+                .isEqualTo(new RegionEstimate(Method.BACKFILL, 7_000_000_000L, 117));
+        assertThat(estimateRebuild("{'mappings':{'properties':{'title':{'type':'text'}}}}")
+                        .get("eu")
+                        .method())
+                .isEqualTo(Method.REINDEX_FIELDS);
+        assertThat(estimateRebuild("{}").get("eu").method()).isEqualTo(Method.REINDEX_ALL);
+        assertFailure(home.send(new GetRebuildRequest(INDEX_NAME)), 404);
     }
 
     @Test
@@ -754,6 +779,11 @@ class RebuildTest {
 
     private IndexMetadata getIndex() {
         return home.call(new GetCatalogRequest()).catalog().getIndex(INDEX_NAME);
+    }
+
+    private Map<String, RegionEstimate> estimateRebuild(String body) {
+        return home.call(new EstimateRebuildRequest(INDEX_NAME, encodeJson(body)))
+                .regions();
     }
 
     private RebuildStatus getStatus() {

@@ -7,6 +7,8 @@ import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.core.runtime.UnreadableFileException;
 import dev.tidemark.index.build.BuildEstimate;
+import dev.tidemark.index.build.BuildListener;
+import dev.tidemark.index.build.BuildMethod;
 import dev.tidemark.index.build.BuildRequest;
 import dev.tidemark.index.build.BuildResult;
 import dev.tidemark.index.memory.Vocabularies;
@@ -373,26 +375,52 @@ final class LuceneShardStorage implements ShardStorage {
         return reindexOutdatedDocuments(new Commit(commitId, state));
     }
 
+    /** Every copy repeats a link, so it must cost much less than a build, or be all that fits. */
+    @Override
+    public boolean prefersLinks(PartitionTask task) throws IOException {
+        BuildEstimate link = estimateTask(task, true);
+        BuildEstimate build = estimateTask(task, false);
+        return link.method() == BuildMethod.LINK
+                && (2 * link.cpuNanos() <= build.cpuNanos() || computeLackingBytes(build) > 0);
+    }
+
     @Override
     public Commit buildPartition(PartitionTask task) throws IOException {
-        BuildRequest request = new BuildRequest(
+        long lackingBytes = computeLackingBytes(estimateTask(task, task.links()));
+        if (lackingBytes > 0) {
+            throw new DiskSpaceException("a partition of shard " + shard, lackingBytes);
+        }
+        PartitionBuilder builder = new PartitionBuilder(node, shard);
+        LuceneSnapshot source = (LuceneSnapshot) task.source();
+        BuildListener listener = task.progressListener()::accept;
+        return createCommit(commitPath -> {
+            BuildResult result = task.links()
+                    ? builder.linkShard(source, createRequest(task), commitPath, listener)
+                    : builder.buildPartition(source, createRequest(task), commitPath, listener);
+            return task.createState(result.documentCount(), result.unindexedDocumentError());
+        });
+    }
+
+    private BuildEstimate estimateTask(PartitionTask task, boolean links) throws IOException {
+        PartitionBuilder builder = new PartitionBuilder(node, shard);
+        LuceneSnapshot source = (LuceneSnapshot) task.source();
+        return links
+                ? builder.estimateLink(source, createRequest(task))
+                : builder.estimateBuild(source, createRequest(task));
+    }
+
+    private long computeLackingBytes(BuildEstimate estimate) {
+        return node.computeLackingBytes(estimate.resultBytes() + estimate.temporaryBytes());
+    }
+
+    private BuildRequest createRequest(PartitionTask task) {
+        return new BuildRequest(
                 task.sourceLayout(),
                 task.targetLayout(),
                 task.range(),
                 task.requiresReindexing(),
                 task.limitsSteps(),
                 node.getBuildThreadCount());
-        PartitionBuilder builder = new PartitionBuilder(node, shard);
-        LuceneSnapshot source = (LuceneSnapshot) task.source();
-        BuildEstimate estimate = builder.estimateBuild(source, request);
-        long lackingBytes = node.computeLackingBytes(estimate.resultBytes() + estimate.temporaryBytes());
-        if (lackingBytes > 0) {
-            throw new DiskSpaceException("a partition of shard " + shard, lackingBytes);
-        }
-        return createCommit(commitPath -> {
-            BuildResult result = builder.buildPartition(source, request, commitPath, task.progressListener()::accept);
-            return task.createState(result.documentCount(), result.unindexedDocumentError());
-        });
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
 import dev.tidemark.index.partition.PartitionProtocol.PartitionReport;
 import dev.tidemark.index.partition.PartitionProtocol.PartitionRequest;
 import dev.tidemark.index.partition.PartitionProtocol.RunningBuild;
+import dev.tidemark.index.partition.PartitionSet.LinkChoice;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardState;
@@ -120,7 +121,7 @@ public final class PartitionCollector {
         paused = pauses;
         long now = loop.getNanoTime();
         set.setCollecting(!paused && !assembling);
-        if (!set.isLoaded() || assembling) {
+        if (!set.isLoaded() || set.isVerifying() || assembling) {
             return;
         }
         selectLocalPartitions();
@@ -138,16 +139,14 @@ public final class PartitionCollector {
         streamReportedPartitions()
                 .filter(partition -> partition.buildMillis() > 0)
                 .forEach(partition -> timedPartitions.put(partition.getRange(), partition));
+        host.maybeEstimateLinks(target.shard(), set, target.range(), target.minimumSeqNo());
         observeShortages(now);
-        if (!paused) {
+        if (!paused && !mayLinkLocally()) {
             reports.forEach(this::fetchPartitions);
         }
         if (now - nextPollNanos >= 0) {
             nextPollNanos = now + POLL_INTERVAL.toNanos();
-            Map<String, List<HashRange>> assignments =
-                    !paused && polledAllNodes && !awaitsSources(sourceNodes) && isAssigner(replicaNodes)
-                            ? planAssignments()
-                            : Map.of();
+            Map<String, List<HashRange>> assignments = selectAssignments(replicaNodes, sourceNodes);
             List<HashRange> missingRanges = listMissingRanges();
             nodes.forEach(node -> reportTable.sendRequest(
                     node, createRequest(missingRanges, assignments.getOrDefault(node, List.of()))));
@@ -170,7 +169,8 @@ public final class PartitionCollector {
         lackingBytes = paused
                 ? 0
                 : streamReportedPartitions()
-                        .filter(partition -> !fetchNodesByRange.containsKey(partition.getRange())
+                        .filter(partition -> !mayLinkLocally()
+                                && !fetchNodesByRange.containsKey(partition.getRange())
                                 && !ownReport.partitions().contains(partition))
                         .mapToLong(host::computeLackingBytes)
                         .reduce(buildable ? 0 : ownReport.lackingBytes(), Math::max);
@@ -191,6 +191,7 @@ public final class PartitionCollector {
     public boolean prefersCopy() {
         return !assembling
                 && lackingBytes == 0
+                && !mayLinkLocally()
                 && set.isLoaded()
                 && ((selectedPartitions.isEmpty() && fetchNodesByRange.isEmpty())
                         || (polledAllNodes && !listUnclaimedRanges().isEmpty()));
@@ -314,6 +315,36 @@ public final class PartitionCollector {
                 .flatMap(report -> report.builds().stream())
                 .filter(build -> isMissing(build.range()))
                 .toList();
+    }
+
+    private Map<String, List<HashRange>> selectAssignments(List<String> replicaNodes, List<String> sourceNodes) {
+        if (paused) {
+            return Map.of();
+        }
+        if (mayLinkLocally()) {
+            return planLink();
+        }
+        return polledAllNodes && !awaitsSources(sourceNodes) && isAssigner(replicaNodes) ? planAssignments() : Map.of();
+    }
+
+    /** Returns whether the replica ignores other nodes, because its own one links the shard, or may yet decide so. */
+    private boolean mayLinkLocally() {
+        PartitionReport ownReport = reports.get(context.node().name());
+        boolean canLink = ownReport == null
+                || !ownReport.sources().isEmpty()
+                || !ownReport.builds().isEmpty()
+                || loop.getNanoTime() - startNanos < SOURCE_WAIT.toNanos();
+        return (set.getLinkChoice() == LinkChoice.ESTIMATING || set.getLinkChoice() == LinkChoice.LINKS)
+                && canLink
+                && selectedPartitions.isEmpty()
+                && fetchNodesByRange.isEmpty();
+    }
+
+    /** The node ignores the assignment while it builds any part of the range. */
+    private Map<String, List<HashRange>> planLink() {
+        return set.getLinkChoice() == LinkChoice.LINKS
+                ? Map.of(context.node().name(), List.of(target.range()))
+                : Map.of();
     }
 
     private boolean awaitsSources(List<String> sourceNodes) {

@@ -9,6 +9,7 @@ import dev.tidemark.index.partition.PartitionProtocol.BuildSource;
 import dev.tidemark.index.partition.PartitionProtocol.PartitionReport;
 import dev.tidemark.index.partition.PartitionProtocol.PartitionRequest;
 import dev.tidemark.index.partition.PartitionProtocol.RunningBuild;
+import dev.tidemark.index.partition.PartitionSet.LinkChoice;
 import dev.tidemark.index.partition.RebuildView.SourceSnapshot;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -249,20 +251,59 @@ public final class PartitionHost {
                 .toList();
     }
 
+    /** Decides between links and partitions, once the node has a current source with exactly the {@code range} of {@code shard}. */
+    void maybeEstimateLinks(ShardId shard, PartitionSet set, HashRange range, long minimumSeqNo) {
+        if (set.getLinkChoice() != LinkChoice.UNKNOWN
+                || view.listSources(shard, minimumSeqNo).stream()
+                        .map(BuildSource::range)
+                        .noneMatch(range::equals)) {
+            return;
+        }
+        view.acquireSource(shard, range, minimumSeqNo).ifPresent(source -> {
+            PartitionTask task = createTask(shard, range, source, true, _ -> {});
+            set.setLinkChoice(LinkChoice.ESTIMATING);
+            // A build meets the cause of a failure again, and reports it.
+            set.getScope()
+                    .createChild(_ -> set.setLinkChoice(LinkChoice.NO_LINKS))
+                    .submitTask(
+                            getExecutors(shard).disk(),
+                            () -> {
+                                try (HeldTick _ = source.held()) {
+                                    return set.getStorage().prefersLinks(task);
+                                }
+                            },
+                            links -> set.setLinkChoice(links ? LinkChoice.LINKS : LinkChoice.NO_LINKS));
+        });
+    }
+
+    private PartitionTask createTask(
+            ShardId shard, HashRange range, SourceSnapshot source, boolean links, DoubleConsumer progressListener) {
+        return new PartitionTask(
+                source.held().snapshot(),
+                source.held().state(),
+                source.layout(),
+                view.findTargetLayout(shard).orElseThrow(),
+                range,
+                links,
+                view.limitsSteps(shard),
+                progressListener);
+    }
+
     private void startBuild(ShardId shard, PartitionSet set, HashRange range, SourceSnapshot source) {
         HeldTick held = source.held();
         PartitionBuild build = new PartitionBuild(
                 shard, range, held.getSeqNo(), source.description().estimateDocumentCount(range), loop.getNanoTime());
-        PartitionTask task = new PartitionTask(
-                held.snapshot(),
-                held.state(),
-                source.layout(),
-                view.findTargetLayout(shard).orElseThrow(),
-                range,
-                view.limitsSteps(shard),
-                build::recordProgress);
+        boolean links = set.getLinkChoice() == LinkChoice.LINKS
+                && range.equals(source.description().range());
+        PartitionTask task = createTask(shard, range, source, links, build::recordProgress);
         builds.add(build);
-        LOG.info("Shard {} builds {} from shard {} at seqNo {}", shard, range, source.shard(), held.getSeqNo());
+        LOG.info(
+                "Shard {} {} {} from shard {} at seqNo {}",
+                shard,
+                links ? "links" : "builds",
+                range,
+                source.shard(),
+                held.getSeqNo());
         TaskScope.Task<Partition> buildPartition = () -> {
             try (held) {
                 Commit commit = set.getStorage().buildPartition(task);

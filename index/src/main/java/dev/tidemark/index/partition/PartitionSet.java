@@ -30,6 +30,14 @@ final class PartitionSet {
     /** A restarted node opens its own replica of a generation that does not serve up to 60 s after the others. */
     private static final Duration RESTART_RETENTION = Duration.ofSeconds(90);
 
+    /** Whether the node builds the whole shard itself, from hard links to its replica of the same range. */
+    enum LinkChoice {
+        UNKNOWN,
+        ESTIMATING,
+        LINKS,
+        NO_LINKS
+    }
+
     private record Lease(PartitionRequest request, long expiryNanos) {}
 
     private record Entry(Partition partition, long addedNanos) {}
@@ -50,6 +58,7 @@ final class PartitionSet {
     private long retainedUntilNanos;
     private boolean collecting;
     private boolean verifying;
+    private LinkChoice linkChoice = LinkChoice.UNKNOWN;
 
     PartitionSet(
             ShardId shard, ShardStorage storage, long openingId, EventLoop loop, Executor executor, TaskScope parent) {
@@ -97,6 +106,18 @@ final class PartitionSet {
 
     boolean isLoaded() {
         return loaded.isDone() && !hasFailed();
+    }
+
+    boolean isVerifying() {
+        return verifying;
+    }
+
+    LinkChoice getLinkChoice() {
+        return linkChoice;
+    }
+
+    void setLinkChoice(LinkChoice linkChoice) {
+        this.linkChoice = linkChoice;
     }
 
     boolean hasFailed() {

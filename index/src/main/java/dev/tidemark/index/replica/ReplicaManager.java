@@ -463,6 +463,8 @@ public final class ReplicaManager {
             String location = services.storage().describeShard(shard);
             LOG.error("The replica in {} has failed and will be restored: {}", location, cause.toString(), cause);
             services.metrics().replicaFailures().increment();
+            // The partitions share their files with the assembled commit, and would restore the same damage.
+            partitionHost.verifyPartitions(shard);
             slot.recordFailure(loop.getNanoTime());
             retainedReaders.handleFailure(replica, cause);
             retainedReaders.pruneTicks(

@@ -178,7 +178,9 @@ final class ShardRecovery implements ShardApplier.Owner {
             applier.setPaused(lacksSpace && applier.getBackfill() != null);
         }
         if (phase instanceof Collecting(PartitionCollector collector)) {
-            reviseCollection(region, collector, paused);
+            // The old replicas of a region that replays the log become sources once they reach the new generation.
+            boolean awaitsReplay = !idle && region.getPointSeqNo() < getMinimumPartitionSeqNo();
+            reviseCollection(region, collector, paused || awaitsReplay);
         } else if (paused) {
             findBackfill().ifPresent(backfill -> backfill.setWindowSize(0));
         } else if (phase instanceof Waiting(long sinceNanos)) {
@@ -435,13 +437,17 @@ final class ShardRecovery implements ShardApplier.Owner {
         PartitionCollector.Target target = new PartitionCollector.Target(
                 shard,
                 factory.getRange(),
-                Math.max(minimumSourceSeqNo, factory.generation().beginSeqNo()),
+                getMinimumPartitionSeqNo(),
                 storage,
                 scope,
                 factory.getExecutors().disk());
         PartitionCollector.openCollector(factory.partitionHost(), target, this::openAssembledCommit)
                 .ifPresent(collector -> phase = new Collecting(collector));
         return true;
+    }
+
+    private long getMinimumPartitionSeqNo() {
+        return Math.max(minimumSourceSeqNo, factory.generation().beginSeqNo());
     }
 
     private void reviseCollection(RegionSnapshot region, PartitionCollector collector, boolean paused) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The input of one partition: the documents of {@code source} in {@code range}, to be indexed under {@code targetLayout}.
  *
  * @param sourceState exact
+ * @param links whether the result shares the unchanged files of {@code source}; see {@link ShardStorage#prefersLinks}
  * @param limitsSteps as in {@link ShardWriter#setLimitsSteps}
  * @param progressListener receives the finished share of the work, from 0 to 1, on any thread, and throws to cancel the build
  */
@@ -19,6 +20,7 @@ public record PartitionTask(
         Layout sourceLayout,
         Layout targetLayout,
         HashRange range,
+        boolean links,
         boolean limitsSteps,
         DoubleConsumer progressListener) {
     /** Returns whether no indexed field of the source may be copied. A rebuild that changes nothing is a repair. */

@@ -74,6 +74,11 @@ public interface ShardStorage extends AutoCloseable {
      */
     Commit buildPartition(PartitionTask task) throws IOException;
 
+    /** Returns whether each copy should itself build {@code task}, which has all of its source, and link the unchanged files. */
+    default boolean prefersLinks(PartitionTask task) throws IOException {
+        return false;
+    }
+
     /** Makes a new commit of the commits {@code commitIds} of {@code partitions}, on the same node, without copying their files. */
     Commit assemblePartitions(ShardStorage partitions, List<Long> commitIds, ShardState state) throws IOException;
 

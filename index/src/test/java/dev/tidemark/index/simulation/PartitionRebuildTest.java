@@ -135,13 +135,7 @@ class PartitionRebuildTest extends RecoveryFixture {
     void corruptPartitionIsBuiltAgain() throws IOException {
         beginRebuild(ON_NODE_C);
         region.awaitCondition("a partition", () -> countBuiltDocuments("a") > 0);
-        for (Path file : getStorage("a").listPartitionFiles()) {
-            if (file.toString().endsWith(".dvd")) {
-                byte[] bytes = Files.readAllBytes(file);
-                bytes[bytes.length / 2] ^= 1;
-                Files.write(file, bytes);
-            }
-        }
+        corruptPartitions("a");
         long corruptCount = countBuiltDocuments("a");
         stopWrites();
         awaitCompletion("c");
@@ -149,6 +143,43 @@ class PartitionRebuildTest extends RecoveryFixture {
         assertThat(countBuiltDocuments("a") + countBuiltDocuments("b"))
                 .isGreaterThan(countDocuments() + corruptCount / 2);
         assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void corruptPartitionOfTheReplicaIsNotAssembledTwice() throws IOException {
+        region.stalledNodes.add("b");
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("partitions", () -> getStatus("c").documentsDone() > 100);
+        region.simulation.runFor(Duration.ofMillis(500));
+        getStorage("c").faulty = true;
+        corruptPartitions("c");
+        awaitCompletion("c");
+
+        assertThat(getCount("c", IndexMetrics::replicaFailures)).isBetween(1.0, 2.0);
+    }
+
+    @Test
+    void regionThatReplaysTheLogWaitsForItsOwnReplicas() {
+        // 45 s of writes, which exceeds the timeout for a source.
+        region.relay.retainedPositionCount = 10_000;
+        List.of("a", "b").forEach(node -> region.relay.lagsByNode.put(node, 3150L));
+        region.simulation.runFor(Duration.ofSeconds(46));
+        beginRebuild(ON_NODE_C);
+        awaitCompletion("c");
+
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void copiesOfAnUnchangedShardLinkTheirOwnFiles() {
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitConvergence();
+        region.simulation.runFor(Duration.ofSeconds(3));
+        List<Double> copiedBytes = listCopiedBytes();
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "text\",\"search_analyzer\":\"simple");
+        region.awaitConvergence();
+
+        assertThat(listCopiedBytes()).isEqualTo(copiedBytes);
     }
 
     @Test
@@ -225,6 +256,22 @@ class PartitionRebuildTest extends RecoveryFixture {
     private void beginRebuild(List<List<String>> placement) {
         region.cutsOver = false;
         region.home.beginRebuild(Generation.Source.LOCAL, placement, "keyword");
+    }
+
+    private List<Double> listCopiedBytes() {
+        return SimulatedRegion.NODES.stream()
+                .map(node -> getCount(node, IndexMetrics::copiedBytes))
+                .toList();
+    }
+
+    private void corruptPartitions(String node) throws IOException {
+        for (Path file : getStorage(node).listPartitionFiles()) {
+            if (file.toString().endsWith(".dvd")) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
     }
 
     private void stopWrites() {

@@ -138,6 +138,9 @@ final class FaultInjector {
     private String beginRebuild(String source) {
         String indexName = workload.selectIndexName();
         workload.beginRebuild(indexName, source, random.nextInt(5) == 0 ? "manual" : "auto");
+        if (random.nextInt(5) == 0) {
+            scheduleUndo(1, () -> workload.pauseRebuild(indexName));
+        }
         scheduleUndo(1, () -> workload.allowCutover(indexName));
         return indexName;
     }

@@ -20,6 +20,7 @@ import dev.tidemark.protocol.home.DeleteIndexRequest;
 import dev.tidemark.protocol.home.DrainNodeRequest;
 import dev.tidemark.protocol.home.GetNodesRequest;
 import dev.tidemark.protocol.home.MoveHomeRequest;
+import dev.tidemark.protocol.home.PauseRebuildRequest;
 import dev.tidemark.protocol.home.ReleaseWriteHoldRequest;
 import dev.tidemark.protocol.home.RemoveNodeRequest;
 import dev.tidemark.protocol.home.ReseedRequest;
@@ -193,7 +194,13 @@ final class Workload {
         callHome(new AbortRebuildRequest(name));
     }
 
+    void pauseRebuild(String name) {
+        callHome(new PauseRebuildRequest(name, null, true));
+    }
+
+    /** Resumes the rebuild, and lets every region switch. */
     void allowCutover(String name) {
+        callHome(new PauseRebuildRequest(name, null, false));
         callHome(new AllowCutoverRequest(name, null));
     }
 
