@@ -55,6 +55,15 @@ The earlier releases treated such documents differently. A replica therefore rea
 Steps never decide what a replica indexes. Until a region has switched, a stored document fails a rebuild beyond 500,000,000 steps, and 250,000 more
 for each of its bytes, up to 25,000,000,000.
 
+## Built segments
+
+From cluster version 0.6, a [rebuild](../one-pass-builder.md) writes segments in the same formats as a merge, with these differences:
+
+- The fields are divided among up to four sets of postings files. A linked set may also hold fields that the segment no longer has, which release 0.5.0 cannot open.
+- A linked segment has the id of the old one.
+- An update entry may lack the doc values of its attributes, because the segment's own include them.
+- The commit's user data may have `unindexed_document_error`.
+
 ## Definitions in several formats
 
 `Catalog.writeHold` raises no version. 
