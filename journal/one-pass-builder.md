@@ -31,7 +31,7 @@ The backfill of 0.5.0 decoded every source, indexed all fields into small segmen
 
 ## Measurements
 
-MEASUREMENTS
+[run.sh](one-pass-builder/run.sh) repeats them.
 
 ## Each change's own gain
 
@@ -64,8 +64,9 @@ parsing 1.8, runs 1.7, doc values and points 1.6, and copying sources 1.0. The s
 ## Checks
 
 - `BuildEquivalenceTest` compares every method with a direct load: each document's terms, positions, norms, doc values, points and source, and searches with scores and aggregations,
-  before and after further writes. SEEDS
-- `AffectedFieldsTest` checks the comparison alone, on 2,000 changes in a few seconds. MUTANTS
+  before and after further writes. It passed 70 further seeds, which are 1,800 changes.
+- `AffectedFieldsTest` checks the comparison alone, on 2,000 changes in a few seconds. Of eleven planted omissions, the two seeded tests found ten. Disregarding the indexing version
+  fails only a directed case, because the other signatures cover most differences between versions.
 - `StoredSegmentsTest` builds from the segments of each release.
 - [DigestCommit](one-pass-builder/DigestCommit.java) gave the same digest for the backfill of 0.5.0 and for two methods of the builder, with 601,000 listings and with 250,000 products.
 

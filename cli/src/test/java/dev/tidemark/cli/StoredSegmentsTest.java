@@ -1,6 +1,4 @@
 package dev.tidemark.cli;
-import org.apache.lucene.index.DocValuesType;
-import org.apache.lucene.index.FieldInfo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,7 +16,6 @@ import dev.tidemark.index.lucene.PartitionBuilder;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardStorage;
-import dev.tidemark.mapping.StoredDocuments;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -27,6 +24,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.PointValues;

@@ -1,6 +1,6 @@
 package dev.tidemark.index.build;
 
-import dev.tidemark.core.resources.CurrentTask;
+import dev.tidemark.index.runtime.YieldCounter;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
 import java.util.Arrays;
@@ -11,14 +11,13 @@ import org.apache.lucene.util.TimSorter;
 
 /** Puts documents into the order of an index sort. Inputs that have this order already are only merged. */
 final class DocumentSorter extends TimSorter {
-    private static final int OPERATIONS_PER_YIELD = 1 << 14;
 
     /** By sort field and index in the unsorted selection, ascending. */
     private final long[][] keys;
 
     private final int[] docIds;
     private final int[] savedDocIds;
-    private int operationCount;
+    private final YieldCounter yields = new YieldCounter();
 
     private DocumentSorter(long[][] keys, int docCount) {
         super(docCount / 2);
@@ -46,21 +45,18 @@ final class DocumentSorter extends TimSorter {
     private static long[] readKeys(Selection documents, SortField field) throws IOException {
         IndexSorter.ComparableProvider[] providers =
                 field.getIndexSorter().getComparableProviders(documents.getInputs());
+        YieldCounter yields = new YieldCounter();
         long[] keys = new long[documents.getDocCount()];
         for (int docId = 0; docId < keys.length; docId++) {
             long key = providers[documents.getInputIndex(docId)].getAsComparableLong(documents.getInputDocId(docId));
             keys[docId] = field.getReverse() ? ~key : key;
-            if (docId % OPERATIONS_PER_YIELD == 0) {
-                CurrentTask.yieldCpu();
-            }
+            yields.countStep();
         }
         return keys;
     }
 
     private int compareDocuments(int left, int right) {
-        if (++operationCount % OPERATIONS_PER_YIELD == 0) {
-            CurrentTask.yieldCpu();
-        }
+        yields.countStep();
         for (long[] column : keys) {
             if (column[left] != column[right]) {
                 return Long.compare(column[left], column[right]);

@@ -1,5 +1,6 @@
 package dev.tidemark.index.build;
 
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.IOException;
 import java.util.function.IntFunction;
 import org.apache.lucene.index.DocValues;
@@ -23,6 +24,7 @@ final class NumberColumn {
     }
 
     private final Selection selection;
+    private final YieldCounter yields = new YieldCounter();
     private final long[] lastValues;
     private final SelectedValues<SortedNumericDocValues> documents;
     private IntFunction<LongValues> mappings = _ -> LongValues.IDENTITY;
@@ -70,6 +72,7 @@ final class NumberColumn {
         for (int docId = documents.findNextDocId(0);
                 docId < lastValues.length;
                 docId = documents.findNextDocId(docId + 1)) {
+            yields.countStep();
             lastValues[docId] = mappings.apply(selection.getInputIndex(docId)).get(lastValues[docId]);
         }
     }
@@ -127,6 +130,7 @@ final class NumberColumn {
 
         @Override
         public int advance(int target) throws IOException {
+            yields.countStep();
             docId = documents.findNextDocId(target);
             if (lookup != null && docId != NO_MORE_DOCS) {
                 inputValues = lookup.seekDocument(docId);

@@ -1,6 +1,6 @@
 package dev.tidemark.index.build;
 
-import dev.tidemark.core.resources.CurrentTask;
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.IOException;
 import org.apache.lucene.codecs.MutablePointTree;
 import org.apache.lucene.index.PointValues;
@@ -10,6 +10,7 @@ import org.apache.lucene.util.BytesRef;
 /** Points of 8 bytes on the heap, which Lucene's writer sorts in place. */
 final class PointBuffer extends MutablePointTree {
     private final long[] points;
+    private final YieldCounter yields = new YieldCounter();
     private final int[] docIds;
     private long[] savedPoints = new long[0];
     private int[] savedDocIds = new int[0];
@@ -49,6 +50,7 @@ final class PointBuffer extends MutablePointTree {
 
     @Override
     public void swap(int left, int right) {
+        yields.countStep();
         long point = points[left];
         points[left] = points[right];
         points[right] = point;
@@ -63,6 +65,7 @@ final class PointBuffer extends MutablePointTree {
             savedPoints = new long[count];
             savedDocIds = new int[count];
         }
+        yields.countStep();
         savedPoints[target] = points[source];
         savedDocIds[target] = docIds[source];
     }
@@ -73,7 +76,6 @@ final class PointBuffer extends MutablePointTree {
             System.arraycopy(savedPoints, start, points, start, end - start);
             System.arraycopy(savedDocIds, start, docIds, start, end - start);
         }
-        CurrentTask.yieldCpu();
     }
 
     @Override

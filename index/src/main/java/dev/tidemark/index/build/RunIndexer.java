@@ -1,5 +1,6 @@
 package dev.tidemark.index.build;
 
+import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.memory.DocumentIndexer;
 import dev.tidemark.index.memory.InvertedRun;
 import dev.tidemark.index.memory.MemorySegment;
@@ -108,6 +109,7 @@ final class RunIndexer {
                         writeRun();
                     }
                 }
+                CurrentTask.yieldCpu();
                 if (docId % DOCS_PER_REPORT == 0) {
                     context.recordWork(DOCS_PER_REPORT * options.nanosPerDocument());
                 }

@@ -4,6 +4,7 @@ import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.memory.InvertedRun;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.merge.TermCursor;
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunPostingsFile implements Closeable {
     private static final int CHUNK_LENGTH = 1 << 13;
-    private static final int TERMS_PER_YIELD = 1 << 10;
 
     private record FieldEntry(long termsOffset, long occurrencesOffset, int occurrenceCount, boolean isWide) {
         int getIntsPerOccurrence() {
@@ -61,6 +61,7 @@ final class RunPostingsFile implements Closeable {
 
     private static FieldEntry writeField(InvertedRun run, IndexOutput output) throws IOException {
         long termsOffset = output.getFilePointer();
+        YieldCounter yields = new YieldCounter();
         int[] termEnds = run.termEnds();
         for (int ordinal = 0; ordinal < termEnds.length; ordinal++) {
             int count = termEnds[ordinal] - (ordinal == 0 ? 0 : termEnds[ordinal - 1]);
@@ -70,9 +71,7 @@ final class RunPostingsFile implements Closeable {
                 output.writeShort((short) term.length);
                 output.writeBytes(term.bytes, term.offset, term.length);
             }
-            if (ordinal % TERMS_PER_YIELD == 0) {
-                CurrentTask.yieldCpu();
-            }
+            yields.countStep();
         }
         output.writeInt(0);
         FieldEntry field = new FieldEntry(termsOffset, output.getFilePointer(), run.getOccurrenceCount(), run.isWide());

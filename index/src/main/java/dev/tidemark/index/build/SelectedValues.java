@@ -1,7 +1,7 @@
 package dev.tidemark.index.build;
 
-import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.merge.DocIdMap;
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,6 @@ import org.apache.lucene.util.IOFunction;
 
 /** The documents of a {@link Selection} that have a value in one column of its inputs. Finding them costs time for each value only. */
 final class SelectedValues<T extends DocIdSetIterator> {
-    private static final int DOCS_PER_YIELD = 1 << 12;
 
     /** Receives the documents of one input after another. */
     interface Visitor<T> {
@@ -31,7 +30,7 @@ final class SelectedValues<T extends DocIdSetIterator> {
         this.selection = selection;
         this.opener = opener;
         docs = new FixedBitSet(selection.getDocCount());
-        int count = 0;
+        YieldCounter yields = new YieldCounter();
         for (int inputIndex = 0; inputIndex < selection.getInputs().size(); inputIndex++) {
             DocIdMap docIdMap = selection.getDocIdMaps().get(inputIndex);
             T values = opener.apply(selection.getInputs().get(inputIndex));
@@ -41,12 +40,10 @@ final class SelectedValues<T extends DocIdSetIterator> {
                 int docId = docIdMap.getNewDocId(matches.docID());
                 docs.set(docId);
                 visitor.visitDocument(docId, inputIndex, values);
-                if (++count % DOCS_PER_YIELD == 0) {
-                    CurrentTask.yieldCpu();
-                }
+                yields.countStep();
             }
         }
-        docCount = count;
+        docCount = docs.cardinality();
     }
 
     int getDocCount() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A sequence of documents of several input segments. A document's index is its doc id in the new segment. Immutable. */
 final class Selection {
-    private static final int IDS_PER_REPORT = 4096;
+    private static final int IDS_PER_REPORT = 1024;
 
     private final List<LeafReader> inputs;
     private final HashRange range;

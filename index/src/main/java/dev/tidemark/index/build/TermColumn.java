@@ -1,5 +1,6 @@
 package dev.tidemark.index.build;
 
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.DocValues;
@@ -17,6 +18,7 @@ import org.apache.lucene.util.packed.PackedInts;
 final class TermColumn {
     private final SortedSetDocValues[] dictionaries;
     private final NumberColumn ordinals;
+    private final YieldCounter yields = new YieldCounter();
     private final OrdinalMap ordinalMap;
 
     /** {@code buffer} is that of a {@link NumberColumn}. */
@@ -48,7 +50,7 @@ final class TermColumn {
         return new Cursor(ordinals.openValues());
     }
 
-    private static final class UsedTerms extends FilteredTermsEnum {
+    private final class UsedTerms extends FilteredTermsEnum {
         private final LongBitSet usedOrdinals;
 
         UsedTerms(TermsEnum terms, LongBitSet usedOrdinals) {
@@ -58,6 +60,7 @@ final class TermColumn {
 
         @Override
         protected AcceptStatus accept(BytesRef term) throws IOException {
+            yields.countStep();
             return usedOrdinals.get(ord()) ? AcceptStatus.YES : AcceptStatus.NO;
         }
     }
@@ -114,6 +117,7 @@ final class TermColumn {
 
         @Override
         public BytesRef lookupOrd(long ordinal) throws IOException {
+            yields.countStep();
             return dictionaries[ordinalMap.getFirstSegmentNumber(ordinal)].lookupOrd(
                     ordinalMap.getFirstSegmentOrd(ordinal));
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.index.build;
 
 import dev.tidemark.index.merge.DocIdMap;
+import dev.tidemark.index.runtime.YieldCounter;
 import dev.tidemark.index.segment.SegmentState;
 import dev.tidemark.index.updates.IndexedUpdate;
 import dev.tidemark.index.updates.UpdateFiles;
@@ -30,12 +31,14 @@ final class UpdateCopier {
         FixedBitSet updatedDocs = new FixedBitSet(documents.getDocCount());
         List<UpdateTables.Lookup> lookups = new ArrayList<>();
         Set<String> fieldNames = new HashSet<>();
+        YieldCounter yields = new YieldCounter();
         for (LeafReader input : documents.getInputs()) {
             UpdateTables tables =
                     UpdateTables.resolveTables(SegmentState.resolveState(input).getUpdates());
             DocIdMap docIdMap = documents.getDocIdMaps().get(lookups.size());
             DocIdSetIterator docs = tables.iterateDocuments();
             while (docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                yields.countStep();
                 if (docIdMap.isSelected(docs.docID())) {
                     updatedDocs.set(docIdMap.getNewDocId(docs.docID()));
                 }

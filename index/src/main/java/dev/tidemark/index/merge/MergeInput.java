@@ -3,6 +3,7 @@ package dev.tidemark.index.merge;
 import dev.tidemark.index.postings.MappedPostings;
 import dev.tidemark.index.postings.MappedPostingsEnum;
 import dev.tidemark.index.postings.PostingBlock;
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.PostingsEnum;
@@ -26,6 +27,7 @@ final class MergeInput implements TermCursor {
     private final TermsEnum terms;
     private final DocIdMap docIdMap;
     private final boolean hasFrequencies;
+    private final YieldCounter yields = new YieldCounter();
     private final boolean hasPositions;
 
     private @Nullable PostingsEnum postings;
@@ -67,6 +69,7 @@ final class MergeInput implements TermCursor {
 
     private int readBatch() throws IOException {
         while (undecodedDocCount > 0) {
+
             mapBatch(decodeBatch(Objects.requireNonNull(postings)));
             if (batchDocCount > 0) {
                 return docIds[0];
@@ -114,6 +117,7 @@ final class MergeInput implements TermCursor {
     }
 
     private void mapBatch(int docCount) {
+        yields.countSteps(docCount);
         int liveCount = 0;
         for (int index = 0; index < docCount; index++) {
             int docId = docIds[index];

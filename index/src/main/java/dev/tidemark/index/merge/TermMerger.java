@@ -1,6 +1,7 @@
 package dev.tidemark.index.merge;
 
 import dev.tidemark.index.memory.TermSorter;
+import dev.tidemark.index.runtime.YieldCounter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,7 @@ public abstract class TermMerger extends FilterLeafReader.FilterTermsEnum {
     /** Their signed order is that of the terms. */
     private final long[] prefixes;
 
+    private final YieldCounter yields = new YieldCounter();
     private final int[] matches;
     private int matchCount;
 
@@ -48,6 +50,7 @@ public abstract class TermMerger extends FilterLeafReader.FilterTermsEnum {
     public final @Nullable BytesRef next() throws IOException {
         for (int match = 0; match < matchCount; match++) {
             int index = matches[match];
+            yields.countStep();
             BytesRef term = inputs[index].readTerm();
             terms[index] = term;
             prefixes[index] = term == null ? Long.MAX_VALUE : TermSorter.encodePrefix(term) ^ Long.MIN_VALUE;
