@@ -46,6 +46,7 @@ watermark, so they never change an answer, and also serve queries that never rep
 | Packed rows | Filter, sort, aggregate or score by: a number, date, boolean, keyword or point | What its range of values needs: 11 bits for 1,500 categories, and up to 8 bytes |
 | A grouped copy of the rows | Require a keyword or an area of | 12 to 40 |
 | An ordered copy of the rows | Sort by first, or require a range of, unless the index is sorted by it | 22 to 68, of which about half is reserved for updates and takes no physical memory |
+| [Combined postings](../search-operators.md), in segments from 4 million documents | Match in, alone or with up to three others | 11 for each posting of a term that one document in 16 to 4,096 has, and 8 more for rows beside it up to one in 1,024 |
 
 | | |
 | --- | --- |

@@ -31,11 +31,11 @@ public final class CombinedTerms {
 
     private static final int MIN_SPACING = 16;
 
-    /** Reading the rows of later bands from the table takes too little time to pay for a copy. */
-    private static final int LAST_BAND_WITH_ROWS = 2;
+    /** A term of a later band is searched so seldom that refreshing its rows costs more than reading the table. */
+    private static final int LAST_LONG_BAND = 2;
 
-    /** A term leads only with this multiple of the postings of a rare one. With fewer, the files are as fast. */
-    private static final int MIN_LEAD_RATIO = 4;
+    /** A long term has more than this multiple of the postings of a rare one. */
+    private static final int MIN_LONG_RATIO = 4;
 
     private static final int MIN_DOCUMENT_RATIO = 1000;
 
@@ -55,10 +55,10 @@ public final class CombinedTerms {
                 : Math.min(RARE, (Long.SIZE - 1 - Long.numberOfLeadingZeros(spacingRatio)) / 2);
     }
 
-    /** Returns whether leading through a term is faster with its combined postings. The arguments are those of {@link #computeBand}. */
-    public static boolean paysAsLead(long postingCount, int maxDoc, int rarePostingCount) {
-        return postingCount > (long) MIN_LEAD_RATIO * rarePostingCount
-                && computeBand(postingCount, maxDoc, rarePostingCount) <= LAST_BAND_WITH_ROWS;
+    /** Returns whether a term is <em>long</em>, and gets {@link PostingRows}. A query without a long term is as fast on the files. The arguments are those of {@link #computeBand}. */
+    public static boolean isLong(long postingCount, int maxDoc, int rarePostingCount) {
+        return postingCount > (long) MIN_LONG_RATIO * rarePostingCount
+                && computeBand(postingCount, maxDoc, rarePostingCount) <= LAST_LONG_BAND;
     }
 
     /** In a smaller segment, few lists are long enough to gain much, and the rows stay in the processor's cache. */
@@ -129,7 +129,7 @@ public final class CombinedTerms {
                         && PostingsCombiner.canCombine(lists)) {
                     terms.add(lists);
                     listBytes += PostingsCombiner.computeMaxBytes(lists, maxDoc);
-                    rowBytes += paysAsLead(postingCount, maxDoc, rarePostingCount)
+                    rowBytes += isLong(postingCount, maxDoc, rarePostingCount)
                             ? PostingsCombiner.countMaxPostings(lists) * Long.BYTES
                             : 0;
                 }
@@ -162,7 +162,7 @@ public final class CombinedTerms {
             for (@Nullable MappedPostings[] lists : terms) {
                 CurrentTask.yieldCpu();
                 CombinedPostings postings = combiner.combineLists(lists, maxDoc, listMemory);
-                if (paysAsLead(PostingsCombiner.sumDocFreqs(lists), maxDoc, rarePostingCount)) {
+                if (isLong(PostingsCombiner.sumDocFreqs(lists), maxDoc, rarePostingCount)) {
                     postings.listArrays().forEach(list -> list.allocateRows(rowMemory));
                 }
                 result.postingsByKey.put(computeKey(lists), postings);

@@ -59,6 +59,7 @@ public final class PathHandle {
             return null;
         }
         paths.getUsage().recordSearch();
+        CopyLeases.checkLeaseIsOpen();
         return paths.getCombinedPaths().findTerms(path);
     }
 

@@ -30,9 +30,10 @@ final class CountingPass {
         this.counted = counted;
     }
 
-    /** {@code matcher} has planned its lead through {@code range}. Returns false, and has no effect, unless a pass of its own pays. */
-    boolean tryCollectMatches(Matcher matcher, DocRange range) throws IOException {
-        UnorderedScan scan = UnorderedScan.openScan(matcher, range);
+    /** {@code matcher} has planned its lead through {@code range}, and its matches are ranked by score if {@code scored}. Returns false, and has no effect, unless a pass of its own pays. */
+    boolean tryCollectMatches(Matcher matcher, DocRange range, boolean scored) throws IOException {
+        UnorderedScan scan =
+                scored ? UnorderedScan.openUnscoredScan(matcher, range) : UnorderedScan.openScan(matcher, range);
         if (scan == null) {
             return false;
         }
@@ -42,7 +43,7 @@ final class CountingPass {
         if (column != null && (filter == null || wordFilter != null)) {
             scan.visitWords(column, (words, count) -> {
                 aggregations.collectWords(words, count);
-                if (needsCount() && (postFilter == null || wordFilter != null)) {
+                if (count > 0 && needsCount() && (postFilter == null || wordFilter != null)) {
                     hits.addHitCount(wordFilter == null ? count : wordFilter.retainWords(words, count));
                 }
             });

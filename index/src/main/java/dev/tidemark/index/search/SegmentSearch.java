@@ -184,7 +184,7 @@ final class SegmentSearch {
                                             ? null
                                             : postFilter.filter().getPlan(segment),
                                     counted)
-                            .tryCollectMatches(matcher, getRemainder())) {
+                            .tryCollectMatches(matcher, getRemainder(), selector.needsScores())) {
                 aggregations = null;
                 postFilter = null;
                 counted = true;

@@ -113,7 +113,8 @@ class TextOperatorTest {
         try (ReplicaFixture replica =
                 new ReplicaFixture(directory, listings.layout, new AccessPathManager.Limits(maxBytes, 0, 1))) {
             replica.applyRecords(listings.createWrites(5000, 1_000_000, false), ShardWriter.Mode.BACKFILL);
-            try (ShardView view = replica.openView()) {
+            try (ShardView view = replica.openView();
+                    CopyLeases.Lease _ = replica.cache.openLease()) {
                 CachedSegment segment = RandomShards.listSegments(List.of(view), replica.cache)
                         .getFirst()
                         .data();
@@ -194,7 +195,8 @@ class TextOperatorTest {
             BitSet required = matches.stream()
                     .filter(docId -> minScore == 0 || scores[docId] - 2 * Math.ulp(scores[docId]) >= minScore)
                     .collect(BitSet::new, BitSet::set, BitSet::or);
-            Matcher matcher = plan.openMatcher(range, random.nextBoolean() ? segment.getMaxDoc() : 0, minScore);
+            Matcher matcher =
+                    plan.openMatcher(range, random.nextBoolean() ? segment.getMaxDoc() : random.nextInt(3), minScore);
             if (matcher == null) {
                 assertThat(required.get(range.start(), range.end()).cardinality())
                         .isZero();

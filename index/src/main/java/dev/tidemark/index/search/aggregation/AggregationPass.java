@@ -281,7 +281,9 @@ public final class AggregationPass {
 
         /** Takes matches in any order, as their words in the result of {@link #findWordColumn}. */
         public void collectWords(long[] words, int count) throws IOException {
-            Objects.requireNonNull(wordCounter).countWords(words, count);
+            if (count > 0) {
+                Objects.requireNonNull(wordCounter).countWords(words, count);
+            }
         }
 
         public void collectDocuments(int[] docIds, int count) throws IOException {

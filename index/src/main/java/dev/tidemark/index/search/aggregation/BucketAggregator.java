@@ -167,6 +167,7 @@ final class BucketAggregator implements Aggregator {
     @Override
     public void finishSegment() throws IOException {
         if (counter != null) {
+            table.reserveBuckets(counter.countKeys());
             drainsCounter = true;
             counter.drainCounts(keys);
             drainsCounter = false;

@@ -71,6 +71,14 @@ final class BucketTable {
         }
     }
 
+    /** Makes room for {@code count} buckets in all, at once instead of in steps. */
+    void reserveBuckets(int count) {
+        if (count >= keys.length) {
+            parents = Arrays.copyOf(parents, count + count / 4 + 1);
+            keys = Arrays.copyOf(keys, parents.length);
+        }
+    }
+
     /** Returns false, and has no effect, unless all keys are small. */
     private boolean tryAssignSmallKeys(long[] blockKeys, int count, int[] ordinals) {
         long keyBits = 0;

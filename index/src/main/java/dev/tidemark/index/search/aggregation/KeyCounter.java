@@ -13,6 +13,9 @@ sealed interface KeyCounter permits OrdinalCounter, RangeCounter {
     @Nullable
     WordCounter findWordCounter(WordReader words);
 
+    /** Returns an upper bound of the keys that have documents. */
+    int countKeys();
+
     /** Passes each key that has documents, with their number, to {@code output}, and flushes that. The number takes the place of the row. */
     void drainCounts(RowBlock output) throws IOException;
 }

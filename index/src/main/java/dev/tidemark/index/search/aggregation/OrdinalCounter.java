@@ -57,6 +57,15 @@ final class OrdinalCounter implements KeyCounter {
     }
 
     @Override
+    public int countKeys() {
+        int keyCount = 0;
+        for (int i = 1; i < counts.length; i++) {
+            keyCount += -counts[i] >>> (Integer.SIZE - 1);
+        }
+        return keyCount;
+    }
+
+    @Override
     public void drainCounts(RowBlock output) throws IOException {
         for (int start = 1; start < counts.length; start += RowBlock.CAPACITY) {
             int keyCount = 0;

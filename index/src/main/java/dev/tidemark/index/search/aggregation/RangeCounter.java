@@ -59,6 +59,11 @@ final class RangeCounter implements KeyCounter {
     }
 
     @Override
+    public int countKeys() {
+        return keys.length;
+    }
+
+    @Override
     public void drainCounts(RowBlock output) throws IOException {
         for (int range = 0; range < counts.length; range++) {
             if (counts[range] > 0) {

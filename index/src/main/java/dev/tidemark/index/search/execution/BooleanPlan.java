@@ -25,8 +25,8 @@ final class BooleanPlan extends Plan {
     BooleanPlan(List<Plan> required, @Nullable Plan optional, List<Plan> prohibited) {
         super(optional == null ? sumConstantScores(required) : Float.NaN);
         this.required = required;
-        this.optional = optional;
-        this.prohibited = prohibited;
+        this.optional = optional == null ? null : TextShape.findTree(optional);
+        this.prohibited = prohibited.isEmpty() ? prohibited : TextShape.listTrees(prohibited);
         required.sort(Comparator.comparing(Plan::getOpeningOrder));
         onlyTerms = optional == null && prohibited.isEmpty() && haveOnlyTerms(required);
         readsEagerly = !onlyTerms && required.getFirst().hasOnlyTerms();

@@ -200,15 +200,12 @@ final class ConjunctionMatcher extends Matcher {
         }
 
         @Override
-        public int tryReadWords(int from, int to, ColumnVersion column, long[] words) throws IOException {
-            for (Matcher clause : clauses) {
-                if (!isAppliedBy(lead, clause)) {
-                    return -1;
-                }
-            }
-            return from >= end || to <= start
-                    ? 0
-                    : source.tryReadWords(Math.max(from, start), Math.min(to, end), column, words);
+        public boolean tryVisitWords(int from, int to, ColumnVersion column, UnorderedScan.WordVisitor visitor)
+                throws IOException {
+            return Stream.of(clauses).allMatch(clause -> isAppliedBy(lead, clause))
+                    && (from >= end
+                            || to <= start
+                            || source.tryVisitWords(Math.max(from, start), Math.min(to, end), column, visitor));
         }
 
         @Override

@@ -31,7 +31,7 @@ final class DisjunctionPlan extends Plan {
 
     DisjunctionPlan(List<Plan> clauses, int minClauseCount, float tieBreaker, boolean scored) {
         super(scored ? Float.NaN : 0);
-        this.clauses = clauses;
+        this.clauses = TextShape.listTrees(clauses);
         this.minClauseCount = minClauseCount;
         this.tieBreaker = tieBreaker;
     }

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.index.rows.ColumnVersion;
 import dev.tidemark.index.rows.InterpolationSearch;
 import dev.tidemark.index.rows.RowTable;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,12 +54,18 @@ final class GroupScan implements Lead {
         }
 
         @Override
-        public int tryReadWords(int from, int to, ColumnVersion column, long[] words) {
+        public boolean tryVisitWords(int from, int to, ColumnVersion column, UnorderedScan.WordVisitor visitor)
+                throws IOException {
             if (!filter.testsOnly(column)) {
-                return -1;
+                return false;
             }
-            int startSlot = advanceTo(from);
-            return filter.scanWords(startSlot, advanceTo(to) - startSlot, words);
+            long[] words = workspace.longs.acquireElement();
+            for (int slot = advanceTo(from), endSlot = advanceTo(to); slot < endSlot; slot += words.length) {
+                workspace.maybeCheckDeadline();
+                visitor.visitWords(words, filter.scanWords(slot, Math.min(words.length, endSlot - slot), words));
+            }
+            workspace.longs.releaseElement();
+            return true;
         }
 
         /** Skips the slots with a doc id below {@code docId}, and returns the next slot. */

@@ -21,11 +21,12 @@ public interface Lead {
     int readMatches(int from, int to, int[] docIds) throws IOException;
 
     /**
-     * As {@link #readMatches} without deleted documents, but it reads their words in {@code column} of the table. Returns -1, and has
-     * no effect, unless it can do so without their doc ids.
+     * Passes the words in {@code column} of the table of all live matches from {@code from} to before {@code to}. Returns false, and has no
+     * effect, unless it can do so without their doc ids.
      */
-    default int tryReadWords(int from, int to, ColumnVersion column, long[] words) throws IOException {
-        return -1;
+    default boolean tryVisitWords(int from, int to, ColumnVersion column, UnorderedScan.WordVisitor visitor)
+            throws IOException {
+        return false;
     }
 
     /**

@@ -81,16 +81,14 @@ final class RowFilter {
     int retainWords(long[] words, int count) {
         setAllBits(count);
         int retainedCount = clearMismatches(steps.getFirst(), words, count);
-        if (retainedCount < count) {
-            WordBatches.retainMarked(words, count, workspace.matchBits);
-        }
+        WordBatches.retainMarked(words, count, workspace.matchBits, retainedCount);
         return retainedCount;
     }
 
     /** As {@link #scanSlots}, but writes the {@code words} of the matches, if the filter {@link #testsOnly} one column. */
     int scanWords(int start, int count, long[] words) {
         steps.getFirst().words().readRange(start, count, words);
-        return count == 0 ? 0 : retainWords(words, count);
+        return retainWords(words, count);
     }
 
     boolean isEmpty() {
@@ -133,7 +131,7 @@ final class RowFilter {
         for (int i = 0; i < steps.size() && retainedCount > 0; i++) {
             if (i != skippedStepIndex) {
                 workspace.rowBatch.readWords(steps.get(i).words(), docIds, retainedCount, words);
-                retainedCount = retainByWords(steps.get(i), words, docIds, retainedCount);
+                retainedCount = retainIndexes(steps.get(i), words, docIds, retainedCount);
             }
         }
         workspace.longs.releaseElement();
@@ -144,10 +142,8 @@ final class RowFilter {
     private int retainByWords(Step step, long[] words, int[] docIds, int count) {
         int retainedCount = retainIndexes(step, words, docIds, count);
         if (retainedCount >= RecentWords.MIN_COUNT) {
-            if (retainedCount < count) {
-                WordBatches.retainMarked(words, count, workspace.matchBits);
-            }
-            workspace.rowBatch.recentWords.addWords(step.words(), docIds, words, retainedCount);
+            WordBatches.retainMarked(words, count, workspace.matchBits, retainedCount);
+            workspace.rowBatch.recentWords.setWords(step.words(), docIds, words, retainedCount);
         }
         return retainedCount;
     }
@@ -187,8 +183,8 @@ final class RowFilter {
             IntBatches.retainMarked(docIds, count, workspace.matchBits);
         }
         if (matchCount >= RecentWords.MIN_COUNT) {
-            WordBatches.retainMarked(words, count, workspace.matchBits);
-            workspace.rowBatch.recentWords.addWords(getFirstColumn(), docIds, words, matchCount);
+            WordBatches.retainMarked(words, count, workspace.matchBits, matchCount);
+            workspace.rowBatch.recentWords.setWords(getFirstColumn(), docIds, words, matchCount);
         }
         workspace.longs.releaseElement();
         return matchCount;

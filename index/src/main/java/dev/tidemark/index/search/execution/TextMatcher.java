@@ -19,10 +19,8 @@ final class TextMatcher extends Matcher {
     /** The estimated share of a term's postings that can reach a minimum score. */
     private static final double PRUNED_PASS_RATIO = 0.25;
 
-    // Testing the rows first pays only if at most this share of them passes: before the impacts, and before probes for
-    // required terms.
+    /** Under a minimum score, testing the rows first pays only if at most this share of them passes. */
     private static final double MAX_PRUNED_SELECTIVITY = 0.9;
-    private static final double MAX_PROBED_SELECTIVITY = 0.3;
 
     /** Reads {@code list} for the documents that have {@code term} in {@code field}, and otherwise only {@code slots}. */
     private record Scan(Term term, int field, PostingArray list, long slots) {}
@@ -183,7 +181,7 @@ final class TextMatcher extends Matcher {
             int maxDoc = range.segment().getMaxDoc();
             return estimateSelectivity(maxDoc) * maxDoc / getCost();
         }
-        return minScore == 0 ? 1 : scan.list.equals(scan.term.getUnion()) ? PRUNED_PASS_RATIO : 1;
+        return minScore > 0 && scan.list.equals(scan.term.getUnion()) ? PRUNED_PASS_RATIO : 1;
     }
 
     @Override
@@ -191,8 +189,9 @@ final class TextMatcher extends Matcher {
         double tableRatio = rows.testsOnlyFirstColumn() ? 0 : rows.estimateFirstColumnSelectivity();
         double readCount = 0;
         for (Scan scan : scans) {
-            readCount +=
-                    scan.list.getSize() * estimatePassRatio(scan) * (scan.list.findRows() == null ? 1 : tableRatio);
+            readCount += scan.list.getSize()
+                    * estimatePassRatio(scan)
+                    * (scan.list.findRows() == null || text.shape.minTermCount() > 1 ? 1 : tableRatio);
         }
         return estimateCandidateNanos() + readCount / getCost() * Costs.ROW_READ_NANOS;
     }
@@ -200,19 +199,16 @@ final class TextMatcher extends Matcher {
     @Override
     boolean tryFilterRows(double readRatio, @Nullable RowMatcher rows) throws IOException {
         double selectivity = rows == null ? 1 : rows.estimateFirstColumnSelectivity();
-        if (filtersRows
-                || (!listsUnions()
-                        && selectivity
-                                > (text.shape.minTermCount() == 1 ? MAX_PRUNED_SELECTIVITY : MAX_PROBED_SELECTIVITY))) {
+        // The probes for further required terms drop more postings than the rows, in less time.
+        if (filtersRows || text.shape.minTermCount() > 1 || (minScore > 0 && selectivity > MAX_PRUNED_SELECTIVITY)) {
             return filtersRows;
         }
         RowFilter filter =
                 rows == null ? RowFilter.findLivenessFilter(workspace, range.segment()) : rows.createLiveFilter();
         for (int i = 0; filter != null && i < scans.size(); i++) {
             Scan scan = scans.reversed().get(i);
-            double savedRatio =
-                    Math.max(estimatePassRatio(scan), Costs.FILTERED_CANDIDATE_NANOS / Costs.ROW_READ_NANOS);
-            filtersRows |= getLeads().get(i).tryRefreshRows(filter, scan.list.getSize() * readRatio * savedRatio);
+            filtersRows |=
+                    getLeads().get(i).tryRefreshRows(filter, scan.list.getSize() * readRatio * estimatePassRatio(scan));
         }
         for (int i = 0; filtersRows && i < leads.size(); i++) {
             leads.get(i).rowFilter = filter;

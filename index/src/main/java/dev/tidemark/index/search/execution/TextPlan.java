@@ -54,7 +54,8 @@ final class TextPlan extends Plan {
     @Override
     @Nullable
     Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
-        SegmentText text = findText(range.segment());
+        // A pure test may get dense batches, which the tree searches for its few postings.
+        SegmentText text = leadCost == 0 ? null : findText(range.segment());
         return text == null
                 ? tree.createMatcher(range, leadCost, minScore)
                 : TextMatcher.openMatcher(text, range, minScore);
@@ -80,8 +81,7 @@ final class TextPlan extends Plan {
     @Override
     @Nullable
     BatchScorer createOptionalScorer(CachedSegment segment) throws IOException {
-        SegmentText text = findText(segment);
-        return text == null ? tree.createOptionalScorer(segment) : new TextScorer(text);
+        return tree.createOptionalScorer(segment);
     }
 
     private @Nullable SegmentText findText(CachedSegment segment) throws IOException {
@@ -92,11 +92,12 @@ final class TextPlan extends Plan {
         return currentText;
     }
 
-    /** Returns null unless a frequent term leads, and each frequent one has combined postings. It credits those. */
+    /** Returns null unless combined postings pay, and each frequent term has them. It credits those. */
     private @Nullable SegmentText openText(CachedSegment segment) throws IOException {
         @Nullable MappedPostings[][] lists = new MappedPostings[shape.getTermCount()][shape.getFieldCount()];
         int[] bands = new int[lists.length];
-        int leadCount = 0;
+        int frequentCount = 0;
+        boolean pays = false;
         for (int term = 0; term < lists.length; term++) {
             if (!tryFindLists(segment, term, lists[term])) {
                 return null;
@@ -106,11 +107,11 @@ final class TextPlan extends Plan {
             if (bands[term] == CombinedTerms.DENSE) {
                 return null;
             }
-            leadCount +=
-                    CombinedTerms.paysAsLead(postingCount, segment.getMaxDoc(), segment.getRarePostingCount()) ? 1 : 0;
+            frequentCount += bands[term] == CombinedTerms.RARE ? 0 : 1;
+            pays |= CombinedTerms.isLong(postingCount, segment.getMaxDoc(), segment.getRarePostingCount());
         }
-        // With fewer, every match has a rarer term, through which the tree leads as fast.
-        return leadCount < shape.minTermCount() ? null : findPostings(segment, lists, bands);
+        // With too few frequent terms, every match has a rare one, through which the tree leads as fast.
+        return pays && frequentCount >= shape.minTermCount() ? findPostings(segment, lists, bands) : null;
     }
 
     /** Writes the lists of {@code term} by field, and returns whether they can be combined. */

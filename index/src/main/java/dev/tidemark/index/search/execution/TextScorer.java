@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Scores the documents that pass the {@link TextFilter} of the minimum score. It accepts documents that do not match. */
+/** Scores the documents that pass the {@link TextFilter} of the minimum score. */
 final class TextScorer implements BatchScorer {
     /** Scoring fewer documents costs less than creating a filter. */
     private static final int MIN_FILTERED_COUNT = 32;

@@ -107,11 +107,16 @@ record TextShape(List<List<TermPlan>> plans, List<String> fieldNames, int minTer
         return shapes.size() > 1 ? shapes : null;
     }
 
-    private static List<Plan> listTrees(List<Plan> clauses) {
+    /** Replaces each {@link TextPlan} by its tree. One that is optional or prohibited gains too little for the memory of its postings. */
+    static List<Plan> listTrees(List<Plan> clauses) {
         List<Plan> trees = new ArrayList<>(clauses.size());
         for (Plan clause : clauses) {
-            trees.add(((TextPlan) clause).tree);
+            trees.add(findTree(clause));
         }
         return trees;
+    }
+
+    static Plan findTree(Plan clause) {
+        return clause instanceof TextPlan text ? text.tree : clause;
     }
 }

@@ -36,14 +36,26 @@ final class UnionScan extends PostingScan {
     }
 
     @Override
-    public int tryReadWords(int from, int to, ColumnVersion column, long[] words) {
-        int startIndex = findIndex(from);
-        int count = findIndex(to) - startIndex;
+    public boolean tryVisitWords(int from, int to, ColumnVersion column, UnorderedScan.WordVisitor visitor)
+            throws IOException {
         RowFilter filter = rowFilter;
-        if (filter == null || !filter.testsOnly(column) || !tryReadRows(startIndex, count, words)) {
-            return -1;
+        if (filter == null || !filter.testsOnly(column)) {
+            return false;
         }
-        return count == 0 ? 0 : filter.retainWords(words, count);
+        int[] docIds = workspace.ints.acquireElement();
+        long[] words = workspace.longs.acquireElement();
+        for (int index = findIndex(from), endIndex = findIndex(to); index < endIndex; index += words.length) {
+            workspace.maybeCheckDeadline();
+            int count = Math.min(words.length, endIndex - index);
+            if (!tryReadRows(index, count, words)) {
+                list.readDocIds(index, count, docIds);
+                column.readValues(docIds, count, words);
+            }
+            visitor.visitWords(words, filter.retainWords(words, count));
+        }
+        workspace.longs.releaseElement();
+        workspace.ints.releaseElement();
+        return true;
     }
 
     /** Returns the matches that are in the list of none of {@code others}. */

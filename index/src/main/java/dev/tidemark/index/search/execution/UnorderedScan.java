@@ -7,13 +7,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the live matches of a matcher by {@link Lead#listPartitions}, without merging those. Each is read once. Not thread-safe. */
 public final class UnorderedScan {
+    // A second pass for the ranking costs less than scoring so many matches, if they are such a share of the lead's
+    // postings.
+    private static final int MIN_UNSCORED_MATCH_COUNT = 8192;
+    private static final int MAX_COST_PER_UNSCORED_MATCH = 6;
+
     public interface DocumentVisitor {
         /** {@code count} is positive, and it may overwrite {@code docIds}. Returns whether it needs more matches. */
         boolean visitDocuments(int[] docIds, int count) throws IOException;
     }
 
     public interface WordVisitor {
-        /** {@code count} is positive, and it may overwrite {@code words}. */
+        /** {@code count} may be 0, and it may overwrite {@code words}. */
         void visitWords(long[] words, int count) throws IOException;
     }
 
@@ -38,6 +43,17 @@ public final class UnorderedScan {
         return partitions.isEmpty() ? null : new UnorderedScan(matcher, range, partitions);
     }
 
+    /** As {@link #openScan}, for matches that would otherwise all be scored. If they are many, the matcher itself serves as a partition. */
+    public static @Nullable UnorderedScan openUnscoredScan(Matcher matcher, DocRange range) throws IOException {
+        UnorderedScan scan = openScan(matcher, range);
+        double matchCount = matcher.estimateMatchCount(range);
+        boolean pays = matchCount
+                >= Math.max(MIN_UNSCORED_MATCH_COUNT, (double) matcher.getCost() / MAX_COST_PER_UNSCORED_MATCH);
+        return scan == null && pays && matcher.isStreamed()
+                ? new UnorderedScan(matcher, range, List.of(matcher))
+                : scan;
+    }
+
     public int getPartitionCount() {
         return partitions.size();
     }
@@ -60,8 +76,10 @@ public final class UnorderedScan {
         int[] docIds = workspace.ints.acquireElement();
         boolean needsMatches = true;
         for (int from = range.start(), to; from < range.end() && needsMatches; from = to) {
-            to = findWindowEnd(lead, from);
-            int count = readLiveMatches(lead, from, to, docIds);
+            workspace.maybeCheckDeadline();
+            to = Math.min(range.end(), lead.findWindowEnd(from, Workspace.BATCH_SIZE));
+            int count = lead.readMatches(from, to, docIds);
+            count = matcher.omitsDeletedDocuments() ? count : range.segment().retainLiveDocuments(docIds, count);
             needsMatches = count == 0 || visitor.visitDocuments(docIds, count);
         }
         workspace.ints.releaseElement();
@@ -69,32 +87,16 @@ public final class UnorderedScan {
 
     /** Passes the words in {@code column} of the table of all matches. */
     public void visitWords(ColumnVersion column, WordVisitor visitor) throws IOException {
-        int[] docIds = workspace.ints.acquireElement();
         long[] words = workspace.longs.acquireElement();
-        for (Lead lead : partitions) {
-            for (int from = range.start(), to; from < range.end(); from = to) {
-                to = findWindowEnd(lead, from);
-                int count = lead.tryReadWords(from, to, column, words);
-                if (count < 0) {
-                    count = readLiveMatches(lead, from, to, docIds);
+        for (int partition = 0; partition < partitions.size(); partition++) {
+            if (!partitions.get(partition).tryVisitWords(range.start(), range.end(), column, visitor)) {
+                visitDocuments(partition, (docIds, count) -> {
                     workspace.readWords(column, docIds, count, words);
-                }
-                if (count > 0) {
                     visitor.visitWords(words, count);
-                }
+                    return true;
+                });
             }
         }
         workspace.longs.releaseElement();
-        workspace.ints.releaseElement();
-    }
-
-    private int findWindowEnd(Lead lead, int from) throws IOException {
-        workspace.maybeCheckDeadline();
-        return Math.min(range.end(), lead.findWindowEnd(from, Workspace.BATCH_SIZE));
-    }
-
-    private int readLiveMatches(Lead lead, int from, int to, int[] docIds) throws IOException {
-        int count = lead.readMatches(from, to, docIds);
-        return matcher.omitsDeletedDocuments() ? count : range.segment().retainLiveDocuments(docIds, count);
     }
 }

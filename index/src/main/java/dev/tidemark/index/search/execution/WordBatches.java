@@ -10,10 +10,25 @@ import jdk.incubator.vector.VectorSpecies;
 public final class WordBatches {
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
+    /** Moving one word by its bit costs about as much as compressing this many. */
+    private static final int MIN_WORDS_PER_MOVED_WORD = 16;
+
     private WordBatches() {}
 
-    /** Keeps those of the first {@code count} {@code words} whose bit is set. */
-    static void retainMarked(long[] words, int count, long[] bits) {
+    /** Keeps those {@code markedCount} of the first {@code count} {@code words} whose bit is set. The later bits of the last element are clear. */
+    static void retainMarked(long[] words, int count, long[] bits, int markedCount) {
+        if (markedCount * MIN_WORDS_PER_MOVED_WORD < count) {
+            for (int offset = 0, retainedCount = 0; offset < count; offset += Long.SIZE) {
+                for (long remaining = bits[offset >>> 6]; remaining != 0; remaining &= remaining - 1) {
+                    words[retainedCount++] = words[offset + Long.numberOfTrailingZeros(remaining)];
+                }
+            }
+        } else if (markedCount < count) {
+            compressWords(words, count, bits);
+        }
+    }
+
+    private static void compressWords(long[] words, int count, long[] bits) {
         int retainedCount = 0;
         int i = 0;
         for (int end = IntBatches.USES_VECTORS ? SPECIES.loopBound(count) : 0; i < end; i += SPECIES.length()) {
