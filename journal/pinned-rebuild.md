@@ -1,7 +1,7 @@
 # A local rebuild from partitions
 
 2027-01-10. **Decision:** every node of the serving generation builds hash ranges of the new shards from one of its own snapshots, in
-one pass. Each new replica fetches these *partitions* once, joins them by hard links, and replays the log. The partitions need no common tick.
+[one pass](one-pass-builder.md). Each new replica fetches these *partitions* once, joins them by hard links, and replays the log. The partitions need no common tick.
 [The rules](internals/rebuilds.md#partitions) have the timeouts.
 
 ## The problem

@@ -9,12 +9,12 @@
 
 ### Partitions
 
-A partition is a commit with one hash range of a new shard, built from one snapshot of one old shard. See [the design](../pinned-rebuild.md).
+A partition is a commit with one hash range of a new shard, built from one snapshot of one old shard. See [the design](../pinned-rebuild.md), and [how one is built](../one-pass-builder.md).
 
 | step | rule | code |
 | --- | --- | --- |
 | Polling | Every 200 ms, an empty replica asks its peers and the nodes of its old shards for their partitions and builds. A report counts for 3 s. | `PartitionCollector`, `ReportTable` |
-| Dividing | An old shard has one partition for every four build slots of its nodes, of at least 100,000 documents and at most `rebuild.partition_documents`. A slot has up to four threads, with 96 MB of heap each. | `PartitionPlanner`, `BuildLimits` |
+| Dividing | An old shard has one partition for every four build slots of its nodes, of at least 100,000 documents and at most `rebuild.partition_documents` and 4 GB. A slot has up to four threads, with 96 MB of heap each. | `PartitionPlanner`, `BuildLimits` |
 | Assigning | The first collecting replica in placement order gives each missing range to the least loaded node that has a current snapshot of it. | `PartitionPlanner` |
 | Linking | If the shard count is unchanged, a replica whose node has the old shard builds all of it by itself, with hard links to the unchanged files. It does so if that takes at most half of the CPU time of a build, or if a build would not fit. | `PartitionHost`, `ShardStorage.prefersLinks` |
 | Repeating | An idle node repeats a build that has taken 5 s more than twice the median time per document. The slower one is cancelled. | `PartitionPlanner` |

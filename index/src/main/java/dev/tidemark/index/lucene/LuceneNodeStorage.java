@@ -67,6 +67,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     private volatile long verificationIntervalNanos;
     private volatile long lastExpiryNanos = System.nanoTime();
+    private volatile List<DiskUsage.ShardSize> shardSizes = List.of();
     private volatile BackfillLimits backfillLimits;
     private volatile boolean writesNewFormats = true;
     private volatile SegmentWarmer segmentWarmer;
@@ -244,9 +245,18 @@ public final class LuceneNodeStorage implements NodeStorage {
         LongSummaryStatistics sizes = directories.values().stream()
                 .mapToLong(DiskUsageMeter::measureBytes)
                 .summaryStatistics();
+        shardSizes = DiskUsageMeter.measureShardSizes(directories);
         return diskBudget
                 .createUsage(sizes.getSum(), Math.max(0, sizes.getMax()))
-                .withShardSizes(DiskUsageMeter.measureShardSizes(directories));
+                .withShardSizes(shardSizes);
+    }
+
+    @Override
+    public long estimateShardBytes(ShardId shard) {
+        return shardSizes.stream()
+                .filter(size -> size.indexId() == shard.indexId() && size.generation() == shard.generation())
+                .mapToLong(DiskUsage.ShardSize::byteCount)
+                .sum();
     }
 
     @Override

@@ -27,6 +27,7 @@ final class PartitionPlanner {
     private static final double DEFAULT_MILLIS_PER_DOCUMENT = 0.05;
 
     private static final int MIN_DOCUMENT_COUNT = 100_000;
+    private static final long MAX_BYTE_COUNT = 4L << 30;
 
     /** The threads of a node's slots are twice its cores, of which searches use at least half. */
     private static final int SLOTS_PER_SHARE = 4;
@@ -128,8 +129,10 @@ final class PartitionPlanner {
                 .sum();
         double documentCount = source.estimateDocumentCount(range);
         double shareDocumentCount = Math.max(MIN_DOCUMENT_COUNT, (double) source.documentCount() / shareCount);
-        double partCount =
-                Math.max(Math.ceil(documentCount / maxDocumentCount), Math.rint(documentCount / shareDocumentCount));
+        double byteCount =
+                (double) source.byteCount() * range.getWidth() / source.range().getWidth();
+        double minPartCount = Math.ceil(Math.max(documentCount / maxDocumentCount, byteCount / MAX_BYTE_COUNT));
+        double partCount = Math.max(minPartCount, Math.rint(documentCount / shareDocumentCount));
         return Math.clamp((long) partCount, 1, range.getWidth());
     }
 

@@ -57,8 +57,8 @@ public final class PartitionProtocol {
     /** A partition that is being built from the snapshot at {@code seqNo}. */
     public record RunningBuild(HashRange range, long seqNo, long documentsDone, long elapsedMillis) {}
 
-    /** A current replica of the serving generation. */
-    public record BuildSource(HashRange range, long documentCount) {
+    /** A current replica of the serving generation. {@code byteCount} is 0 if it is small or unknown. */
+    public record BuildSource(HashRange range, long documentCount, long byteCount) {
         double estimateDocumentCount(HashRange part) {
             return (double) documentCount * part.getWidth() / range.getWidth();
         }

@@ -7,6 +7,7 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.partition.PartitionProtocol.BuildSource;
 import dev.tidemark.index.partition.RebuildView;
+import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Answers the questions of a local rebuild from a node's replicas, and from its latest view of the region. */
-record NodeRebuildView(ReplicaManager manager, PointHistory pointHistory) implements RebuildView {
+record NodeRebuildView(ReplicaManager manager, NodeStorage storage, PointHistory pointHistory) implements RebuildView {
     @Override
     public Optional<Layout> findTargetLayout(ShardId shard) {
         return manager.findRegion()
@@ -48,7 +49,7 @@ record NodeRebuildView(ReplicaManager manager, PointHistory pointHistory) implem
         getRegion()
                 .mapSourceRanges(shard)
                 .forEach((sourceShard, range) -> findSourceTick(sourceShard, minimumSeqNo)
-                        .ifPresent(held -> sources.add(describeSource(range, held))));
+                        .ifPresent(held -> sources.add(describeSource(sourceShard, range, held))));
         return sources;
     }
 
@@ -61,13 +62,13 @@ record NodeRebuildView(ReplicaManager manager, PointHistory pointHistory) implem
                         .flatMap(held -> manager.acquireTick(entry.getKey(), held.getSeqNo()))
                         .map(tick -> new SourceSnapshot(
                                 entry.getKey(),
-                                describeSource(entry.getValue(), tick.held()),
+                                describeSource(entry.getKey(), entry.getValue(), tick.held()),
                                 tick.layout(),
                                 tick.held())));
     }
 
-    private static BuildSource describeSource(HashRange range, HeldTick held) {
-        return new BuildSource(range, held.snapshot().getDocumentCount());
+    private BuildSource describeSource(ShardId sourceShard, HashRange range, HeldTick held) {
+        return new BuildSource(range, held.snapshot().getDocumentCount(), storage.estimateShardBytes(sourceShard));
     }
 
     /**

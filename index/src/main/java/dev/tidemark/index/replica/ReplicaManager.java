@@ -97,7 +97,10 @@ public final class ReplicaManager {
         backfillWindowSize = services.context().settings().get(IndexSettings.BACKFILL_WINDOW_CHUNKS);
         storedShards.forEach(shard -> slots.put(shard, new ReplicaSlot(loop.getNanoTime())));
         partitionHost = new PartitionHost(
-                services.context(), services.storage(), services.metrics(), new NodeRebuildView(this, pointHistory));
+                services.context(),
+                services.storage(),
+                services.metrics(),
+                new NodeRebuildView(this, services.storage(), pointHistory));
         new PeerRequestHandler(services, this, partitionHost).registerHandlers();
         CompletableFuture<Void> constructed = new CompletableFuture<>();
         link = linkFactory.apply(view -> {

@@ -48,12 +48,6 @@ final class ShardRecovery implements ShardApplier.Owner {
     /** Covers the restart of a peer, which opens a generation that does not serve up to 60 s after the others. */
     private static final Duration MAX_PREFETCH_PEER_TIMEOUT = Duration.ofSeconds(90);
 
-    /** A shard with a range that no node can build for this long is backfilled from home. */
-    private static final Duration PARTITION_SOURCE_TIMEOUT = Duration.ofSeconds(30);
-
-    /** After so many gaps in the replay of partitions, it continues from home, which keeps its progress, so that it ends. */
-    private static final int MAX_LOCAL_RESTART_COUNT = 3;
-
     private sealed interface Phase {}
 
     private record Opening() implements Phase {}
@@ -72,6 +66,7 @@ final class ShardRecovery implements ShardApplier.Owner {
     private final ShardId shard;
     private final ShardStorage storage;
     private final CommitManager commitManager;
+    private final PartitionRestore partitionRestore;
     private final Supplier<RegionSnapshot> regionSupplier;
     private final Consumer<HeldTick> onSnapshot;
 
@@ -102,9 +97,6 @@ final class ShardRecovery implements ShardApplier.Owner {
     private @Nullable String lastPeerNode;
 
     private boolean restoreDisabled;
-    private boolean prefersCopy;
-    private boolean partitionsUnavailable;
-    private int localRestartCount;
     private long nextCopyNanos;
     private long copyStartNanos;
 
@@ -124,6 +116,7 @@ final class ShardRecovery implements ShardApplier.Owner {
         this.shard = factory.shard();
         this.storage = storage;
         this.commitManager = commitManager;
+        partitionRestore = new PartitionRestore(factory, storage);
         this.regionSupplier = regionSupplier;
         this.onSnapshot = onSnapshot;
         this.onBackfillResult = onBackfillResult;
@@ -178,9 +171,12 @@ final class ShardRecovery implements ShardApplier.Owner {
             applier.setPaused(lacksSpace && applier.getBackfill() != null);
         }
         if (phase instanceof Collecting(PartitionCollector collector)) {
-            // The old replicas of a region that replays the log become sources once they reach the new generation.
-            boolean awaitsReplay = !idle && region.getPointSeqNo() < getMinimumPartitionSeqNo();
-            reviseCollection(region, collector, paused || awaitsReplay);
+            boolean hasCopySource =
+                    !listCopySources(new RecoveryPlanner(region, shard)).isEmpty();
+            if (!partitionRestore.reviseCollection(region, collector, paused, idle, hasCopySource)) {
+                collector.close();
+                enterWaiting();
+            }
         } else if (paused) {
             findBackfill().ifPresent(backfill -> backfill.setWindowSize(0));
         } else if (phase instanceof Waiting(long sinceNanos)) {
@@ -360,7 +356,7 @@ final class ShardRecovery implements ShardApplier.Owner {
 
     private void suspendApplier(ShardApplier applier, long gapEndSeqNo) {
         restoring = true;
-        prefersCopy = true;
+        partitionRestore.recordGap();
         // A subscription that began before a record in the writer could end exact at a tick before that record.
         resumeSeqNo = Math.max(resumeSeqNo, Math.max(gapEndSeqNo, applier.getDispatchedSeqNo()));
         minimumSourceSeqNo = Math.max(minimumSourceSeqNo, gapEndSeqNo);
@@ -383,7 +379,7 @@ final class ShardRecovery implements ShardApplier.Owner {
         long now = context.loop().getNanoTime();
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
         List<String> sources = listCopySources(planner);
-        if ((sources.isEmpty() || !prefersCopy) && tryCollectPartitions(region)) {
+        if (partitionRestore.isApplicable(region, !sources.isEmpty()) && tryCollectPartitions()) {
             return;
         }
         if (!sources.isEmpty()) {
@@ -419,14 +415,10 @@ final class ShardRecovery implements ShardApplier.Owner {
         }
     }
 
-    /** Returns false if the replica has files, or its generation is not built from partitions. */
-    private boolean tryCollectPartitions(RegionSnapshot region) {
-        if (partitionsUnavailable || region.findPartitionedGeneration(shard).isEmpty()) {
-            return false;
-        }
+    /** Returns false if the replica has files, from which it continues instead. */
+    private boolean tryCollectPartitions() {
         BackfillProgress progress = idlePosition == null ? null : idlePosition.backfill();
-        // Only home has the tombstones of a gap, so newer partitions replace those from before it.
-        if (progress != null && progress.hasPartitions() && localRestartCount++ < MAX_LOCAL_RESTART_COUNT) {
+        if (progress != null && progress.hasPartitions() && partitionRestore.tryRestart()) {
             releaseWriter();
             idlePosition = null;
             commitManager.retireCommits(commit -> !commit.state().isExact());
@@ -434,40 +426,10 @@ final class ShardRecovery implements ShardApplier.Owner {
         if (writer != null || commitManager.findNewestCommit().isPresent()) {
             return false;
         }
-        PartitionCollector.Target target = new PartitionCollector.Target(
-                shard,
-                factory.getRange(),
-                getMinimumPartitionSeqNo(),
-                storage,
-                scope,
-                factory.getExecutors().disk());
-        PartitionCollector.openCollector(factory.partitionHost(), target, this::openAssembledCommit)
+        partitionRestore
+                .openCollector(minimumSourceSeqNo, this::openAssembledCommit)
                 .ifPresent(collector -> phase = new Collecting(collector));
         return true;
-    }
-
-    private long getMinimumPartitionSeqNo() {
-        return Math.max(minimumSourceSeqNo, factory.generation().beginSeqNo());
-    }
-
-    private void reviseCollection(RegionSnapshot region, PartitionCollector collector, boolean paused) {
-        collector.updateCollection(paused || region.awaitsActiveGeneration(shard));
-        if (collector.isAssembling()) {
-            return;
-        }
-        prefersCopy = collector.prefersCopy()
-                && !listCopySources(new RecoveryPlanner(region, shard)).isEmpty();
-        partitionsUnavailable = collector.hasLackedSourceFor(PARTITION_SOURCE_TIMEOUT);
-        if (partitionsUnavailable) {
-            LOG.warn("Shard {} is backfilled from home, because no node of the region can build all of it", shard);
-        }
-        if (prefersCopy
-                || partitionsUnavailable
-                || !region.isRestoredHere(shard)
-                || region.findPartitionedGeneration(shard).isEmpty()) {
-            collector.close();
-            enterWaiting();
-        }
     }
 
     private void openAssembledCommit(Commit commit) {

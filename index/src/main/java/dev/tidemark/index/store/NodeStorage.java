@@ -45,6 +45,11 @@ public interface NodeStorage {
         return Long.MAX_VALUE;
     }
 
+    /** Returns a recent size of the shards of the generation of {@code shard}, or 0 if that is small or unknown, without blocking. */
+    default long estimateShardBytes(ShardId shard) {
+        return 0;
+    }
+
     /** Returns by how much {@code byteCount} new bytes would exceed the space beyond the reserve, or 0, without blocking. */
     default long computeLackingBytes(long byteCount) {
         return 0;
