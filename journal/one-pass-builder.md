@@ -26,6 +26,7 @@ The backfill of 0.5.0 decoded every source, indexed all fields into small segmen
 - **A changed index sort indexes everything again.** Copying would have to sort each list of postings.
 - **Links keep the old segments,** with their deletions. Norms and lengths are rewritten. So are all doc values and points if an affected field had either, because Lucene cannot read
   those files without the old info of each field. The postings of a replaced field stay in the linked file until the next merge.
+  A linked segment keeps its Lucene id. The guess that no cache depends on that was wrong: see [bug 2000](bugs/2000-linked-segment-shares-caches.md).
 - **Built segments are not merged** while their generation does not serve.
 - **The heap** is 80 MB per thread, and at most 32 bytes per document and thread. Of the old shard it has 1.5 bits per document, and the packed field lengths.
 

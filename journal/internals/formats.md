@@ -60,7 +60,7 @@ for each of its bytes, up to 25,000,000,000.
 From cluster version 0.6, a [rebuild](../one-pass-builder.md) writes segments in the same formats as a merge, with these differences:
 
 - The fields are divided among up to four sets of postings files. A linked set may also hold fields that the segment no longer has, which release 0.5.0 cannot open.
-- A linked segment has the id of the old one.
+- A linked segment has the Lucene id of the old one, and the attribute `Tidemark.contentId`, which tells them apart.
 - An update entry may lack the doc values of its attributes, because the segment's own include them.
 - The commit's user data may have `unindexed_document_error`.
 

@@ -48,6 +48,7 @@ record FieldSample(double sourceBytes, double tokenCount, double valueBytes) {
         double sampleCount = 0;
         long sourceBytes = 0;
         long tokenCount = 0;
+        boolean hasFailed = false;
         for (LeafReader segment : segments) {
             StoredDocuments documents = new StoredDocuments(segment);
             for (int docId = 0;
@@ -58,8 +59,9 @@ record FieldSample(double sourceBytes, double tokenCount, double valueBytes) {
                 sourceBytes += content.source().length;
                 if (content.source().length > MAX_SOURCE_BYTES) {
                     tokenCount += content.source().length / PLAIN_BYTES_PER_TOKEN;
-                } else {
-                    addDocument(buffer, schema, parser, content);
+                } else if (!hasFailed) {
+                    // A pattern that backtracks may take seconds for each document.
+                    hasFailed = !tryAddDocument(buffer, schema, parser, content);
                 }
             }
         }
@@ -72,15 +74,17 @@ record FieldSample(double sourceBytes, double tokenCount, double valueBytes) {
         return new FieldSample(sourceBytes / sampleCount, tokenCount / sampleCount, valueBytes / sampleCount);
     }
 
-    private static void addDocument(
+    private static boolean tryAddDocument(
             MemorySegment buffer, Schema schema, PartialParser parser, StoredDocuments.Content content)
             throws IOException {
         byte[] source = BytesRef.deepCopyOf(content.source()).bytes;
         try {
             DocumentIndexer.addDocument(
                     buffer, schema, _ -> {}, onOmitted -> parser.parseFields(content.id(), source, true, onOmitted));
+            return true;
         } catch (RuntimeException _) {
             // The build reports the document.
+            return false;
         }
     }
 

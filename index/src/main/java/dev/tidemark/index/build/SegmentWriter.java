@@ -2,6 +2,7 @@ package dev.tidemark.index.build;
 
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.search.cache.FieldLengthFile;
+import dev.tidemark.index.segment.ContentIds;
 import dev.tidemark.index.source.SourceFormat;
 import dev.tidemark.mapping.StoredDocuments;
 import java.io.IOException;
@@ -63,6 +64,7 @@ final class SegmentWriter {
                 sort);
         if (linkedFiles != null) {
             linkedFiles.info().getAttributes().forEach(info::putAttribute);
+            ContentIds.assignContentId(info);
         }
         state = new SegmentWriteState(
                 InfoStream.NO_OUTPUT, directory, info, fields.getInfos(), null, IOContext.DEFAULT);

@@ -3,6 +3,7 @@ package dev.tidemark.index.paths;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.resources.MemoryAccount;
 import dev.tidemark.core.resources.MemoryPool;
+import dev.tidemark.index.segment.ContentIds;
 import dev.tidemark.index.segment.DerivedIndex;
 import dev.tidemark.index.segment.SegmentState;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -24,7 +25,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +70,7 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
     private final BiConsumer<ShardId, Throwable> onFailure;
     private final LongAdder buildCount = new LongAdder();
     private final LongAdder evictionCount = new LongAdder();
-    private final Map<BytesRef, AccessPaths> livePathsBySegmentId = new ConcurrentHashMap<>();
+    private final Map<String, AccessPaths> livePathsByContentId = new ConcurrentHashMap<>();
     private final Object maintenanceLock = new Object();
 
     // Guarded by this.
@@ -140,7 +140,7 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
                     failure -> onFailure.accept(shard, failure));
             runner.startBuilds(tasks::add, build -> profile.isSearched() || build.target() instanceof PathBuild.Fields);
         }
-        livePathsBySegmentId.put(getSegmentId(state), runner.getPaths());
+        livePathsByContentId.put(getContentId(state), runner.getPaths());
         tasks.forEach(Runnable::run);
         return runner.getPaths();
     }
@@ -162,19 +162,17 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
     private synchronized PathHandle freezeState(long indexId, SegmentState state, Consumer<Throwable> failureHandler) {
         PathHandle handle = findValidHandle(state);
         if (handle == null) {
-            BytesRef segmentId = getSegmentId(state);
+            String contentId = getContentId(state);
             PathUsage usage = new PathUsage.Frozen(
-                    getProfile(indexId), resources.nanoClock().getAsLong(), () -> livePathsBySegmentId.get(segmentId));
+                    getProfile(indexId), resources.nanoClock().getAsLong(), () -> livePathsByContentId.get(contentId));
             handle = addSegment(usage, state, failureHandler).getPaths().getNewestHandle();
             state.putVersion(key, handle);
         }
         return handle;
     }
 
-    /** Lucene gives each segment that it writes a unique id, which the readers of commits and of writers share. */
-    private static BytesRef getSegmentId(SegmentState state) {
-        return new BytesRef(
-                Objects.requireNonNull(state.getContent().findSegmentInfo()).getId());
+    private static String getContentId(SegmentState state) {
+        return ContentIds.getContentId(Objects.requireNonNull(state.getContent().findSegmentInfo()));
     }
 
     private BuildRunner addSegment(PathUsage usage, SegmentState state, Consumer<Throwable> failureHandler) {
@@ -242,7 +240,7 @@ public final class AccessPathManager implements DerivedIndex.Factory<PathHandle>
     /** Forgets closed segments, and returns the others. */
     private synchronized List<BuildRunner> updateProfiles(long elapsedNanos) {
         segments.removeIf(segment -> segment.getPaths().isClosed());
-        livePathsBySegmentId.values().removeIf(AccessPaths::isClosed);
+        livePathsByContentId.values().removeIf(AccessPaths::isClosed);
         Map<AccessProfile, Long> rowCounts = new HashMap<>();
         Set<AccessProfile> usedProfiles = new HashSet<>();
         profilesByIndexId.values().forEach(profile -> rowCounts.put(profile, 0L));

@@ -56,6 +56,7 @@ class BuildEquivalenceTest {
     private static final int ID_COUNT = 120;
 
     private static final List<String> SEARCHES = List.of(
+            "{'query': {'match': {'all': 'red chairs'}}}",
             "{'query': {'multi_match': {'query': 'red chairs w7', 'fields': ['title', 'body', 'all', 'tags']}}}",
             "{'query': {'match_phrase': {'body': 'the chair'}}, 'aggs': {'a': {'terms': {'field': 'tags'}}}}",
             "{'query': {'nested': {'path': 'offers', 'query': {'match': {'offers.note': 'red'}}}}}",
@@ -67,6 +68,9 @@ class BuildEquivalenceTest {
     private final List<BuiltShardFixture> oldShards = new ArrayList<>();
     private final List<LuceneSnapshot> oldSnapshots = new ArrayList<>();
     private final Set<BuildMethod> usedMethods = EnumSet.noneOf(BuildMethod.class);
+
+    /** As on a node, all generations share it. */
+    private final SegmentCache cache = new SegmentCache(ForcedPaths.createManager(0, () -> 0));
 
     @TempDir
     Path path;
@@ -164,6 +168,9 @@ class BuildEquivalenceTest {
         }
         for (BuiltShardFixture shard : oldShards) {
             oldSnapshots.add(random.nextBoolean() ? shard.openSnapshot() : shard.openCommittedSnapshot());
+            try (LuceneSnapshot snapshot = shard.openSnapshot()) {
+                SEARCHES.forEach(search -> describeResponse(search, snapshot, shard));
+            }
         }
     }
 
@@ -242,7 +249,7 @@ class BuildEquivalenceTest {
         }
     }
 
-    private static void compareShards(BuiltShardFixture built, BuiltShardFixture loaded, boolean includesUpdatedPoints)
+    private void compareShards(BuiltShardFixture built, BuiltShardFixture loaded, boolean includesUpdatedPoints)
             throws IOException {
         try (LuceneSnapshot actual = built.openSnapshot();
                 LuceneSnapshot expected = loaded.openSnapshot()) {
@@ -262,12 +269,12 @@ class BuildEquivalenceTest {
     }
 
     /** The hits include their scores. A search of a field that the definition lacks is rejected. */
-    private static List<Object> describeResponse(String search, LuceneSnapshot snapshot, BuiltShardFixture shard) {
+    private List<Object> describeResponse(String search, LuceneSnapshot snapshot, BuiltShardFixture shard) {
         try {
             ShardSearchResponse response = RandomShards.executeSearch(
                     search,
                     List.of(new RandomShards.View(ReplicaFixture.SHARD, shard.layout, snapshot.getSearcher())),
-                    new SegmentCache(ForcedPaths.createManager(0, () -> 0)),
+                    cache,
                     new AggregationCache(0));
             return List.of(
                     response.hitCount(),

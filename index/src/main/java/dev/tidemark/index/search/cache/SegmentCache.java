@@ -3,10 +3,10 @@ package dev.tidemark.index.search.cache;
 import dev.tidemark.core.resources.CurrentTask;
 import dev.tidemark.index.paths.AccessPathManager;
 import dev.tidemark.index.paths.CopyLeases;
+import dev.tidemark.index.segment.ContentIds;
 import dev.tidemark.index.segment.SegmentContent;
 import dev.tidemark.index.vector.VectorIndexes;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,9 +59,10 @@ public final class SegmentCache {
     SegmentLengths getLengths(SegmentContent content) {
         return lengthsBySegment.computeIfAbsent(Objects.requireNonNull(content.findSegmentInfo()), info -> {
             content.addClosedListener(() -> lengthsBySegment.remove(info));
-            // The readers of a commit, and of a writer that starts from it, have the same segment ids.
+            // The readers of a commit, and of a writer that starts from it, have the same content.
+            String contentId = ContentIds.getContentId(info);
             return lengthsBySegment.entrySet().stream()
-                    .filter(other -> Arrays.equals(other.getKey().getId(), info.getId()))
+                    .filter(other -> ContentIds.getContentId(other.getKey()).equals(contentId))
                     .map(Map.Entry::getValue)
                     .findFirst()
                     .orElseGet(SegmentLengths::new);
