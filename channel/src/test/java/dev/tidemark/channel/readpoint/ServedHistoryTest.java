@@ -9,6 +9,8 @@ import dev.tidemark.core.catalog.LegacyEpochs;
 import dev.tidemark.core.catalog.WriteHold;
 import dev.tidemark.core.config.LogMembership;
 import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.simulator.SimulatedDisk;
@@ -187,6 +189,29 @@ class ServedHistoryTest {
         region.startWitness("gateway-2", Tick.ZERO);
         region.simulation.runFor(Duration.ofSeconds(2));
         assertThat(region.lacksGatewayReports).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void givesTheCatalogOfAWriteHoldToAGateway(boolean hasConflict) {
+        if (hasConflict) {
+            loseEveryDiskBesideAGateway();
+        } else {
+            SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+            region.simulation.runFor(Duration.ofSeconds(3));
+        }
+        Catalog held =
+                region.catalog.withSeqNo(region.getCommittedTick().seqNo() + 1).withWriteHold(WriteHold.WITHOUT_BACKUP);
+        region.writing = false;
+        var context = region.network.startRole("gateway-2", Role.GATEWAY, Settings.DEFAULTS);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.observersByRelay.values().forEach(relay -> relay.onCatalog(held));
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        var catalog = new CatalogCache(context).fetchCatalog(held.seqNo());
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(catalog).isCompletedWithValue(held);
     }
 
     /** The gateway reaches the new relays only after a second, as if its connections were in their backoff. */

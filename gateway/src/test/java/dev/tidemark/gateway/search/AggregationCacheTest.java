@@ -226,6 +226,11 @@ class AggregationCacheTest {
             assertEqualToUncached(query.replace("now", "now/y"), "{'sum': {'field': 'price'}}");
         }
         assertThat(getCacheHitCount()).isPositive();
+        assertThat(fixture.metrics
+                        .get("tidemark.search.response.cache.hits")
+                        .functionCounter()
+                        .count())
+                .isZero();
     }
 
     @Test

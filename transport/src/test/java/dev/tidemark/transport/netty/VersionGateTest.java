@@ -75,6 +75,7 @@ class VersionGateTest {
             V0_4 | REQUEST 3  | accepted [0-9]+
             V0_5 | REQUEST 3  | accepted [0-9]+
             V0_6 | REQUEST 3  | .*requires version 0.6, but node .b. runs a build of version 0.5; upgrade that node
+            V0_6 | REQUEST 4  | accepted [0-9]+
             V0_6 | REQUEST 99 | accepted [0-9]+
             """)
     void answersAHandshakeByItsBuildNumber(ClusterVersion requiredVersion, String suffix, String expectedPattern)
