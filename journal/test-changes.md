@@ -1173,7 +1173,7 @@ The checker demanded that the point's own catalog is the deletion. That was a su
 | Cutover, deletion, another cutover of B | Reported | Reported |
 
 `CutoverCheckerTest` has each row. Its case `acceptsACutoverOnlyAtTheFirstTickAfterTheDeletionOfAServedIndex` asserted the old second row, and is replaced. The three seeds pass on the code of 0.5.0 with the new checker.
-The excuse cannot return to one tick, because which ticks a relay knows depends on the replicas. It still does not tell a lost shard from a late one. No second reader yet.
+The excuse cannot return to one tick, because which ticks a relay knows depends on the replicas. It still does not tell a lost shard from a late one.
 
 | other test | change |
 | --- | --- |
@@ -1183,7 +1183,7 @@ The excuse cannot return to one tick, because which ticks a relay knows depends 
 
 ## The oldest running release, and the fixes of leaks
 
-No second reader yet. [The decision](oldest-running-release.md) has the reasons.
+[The decision](oldest-running-release.md) has the reasons.
 
 | test | change |
 | --- | --- |
@@ -1200,4 +1200,33 @@ No second reader yet. [The decision](oldest-running-release.md) has the reasons.
 ## The rate of a batch job
 
 `BatchJobSimulationTest` demanded over 1,400 writes/s in one window of 10 s. With bulks of 1,000, one bulk is 100 writes/s. A change outside flow control shifted the simulation, and that window went from 1,500 to 1,400.
-The eight later windows had 1,400 to 1,800 before that change, and 1,600 each after it. The test now demands at least 1,400 in the first window, **which accepts one bulk less**, and over 1,440 through 30 s, which is new. It also limits the lag in the added 20 s. No second reader yet.
+The eight later windows had 1,400 to 1,800 before that change, and 1,600 each after it. The test now demands at least 1,400 in the first window, **which accepts one bulk less**, and over 1,440 through 30 s, which is new. It also limits the lag in the added 20 s.
+
+## A second reading of the changes since 0.5.0
+
+2027-01-10. An independent model reader, which wrote none of the changes, read the diff of every changed or deleted test from `2679589d` to `ef544676`.
+
+**The old `CutoverChecker` was wrong.** `docs/architecture.md` lets the point pass a shard when another index "has been deleted", and I8 lets a lost shard fail its reads. `deletion_tick.pml` asserts only that the cutover precedes the deletion,
+and lets a relay skip any tick that no replica holds. No document demands the deletion's own catalog, and the index answers 503 at either tick, so no search mixes generations.
+The reader found no order of cutovers, deletions, restores and rollbacks that the new checker excuses and the model forbids. It is stricter for bug 681.
+Neither checker tells a lost shard from a late one, and the new one has that gap for any later catalog too. The reader did not run the three seeds again.
+
+| test | verdict |
+| --- | --- |
+| `BatchJobSimulationTest` | **Weaker in one window, stricter over 30 s.** With bulks of 1,000 the first window has exactly 1,400 writes/s, which the old limit refused. By the author's figures the old code had such windows too, so the old test depended on the phase of one bulk. The new limit of 30 s is higher, and the lag is limited three times as long. The first limit now has no margin. |
+| `WriteRulesTest.matchesReferenceModel` | **Was weaker, restored.** It had stopped running at cluster version 0.5, which every rolling upgrade passes through. |
+| `ServedHistoryTest` | **Was weaker, restored.** The deleted case of the old gates had also shown that a current gateway gets the catalog of a write hold, with and without a conflict. |
+| `ResponseCacheTest` | **Was weaker, restored.** Its requests with `now` moved to `ParsedSearchTest`, and no test asserted the connection of the two. `AggregationCacheTest` now does. |
+| `VersionGateTest` | **Was weaker, restored.** It lacked the lowest build that version 0.6 accepts. |
+| The other cases of the old gates, `CompressedSourceFormatTest` | Their subjects are gone. Stored data of those releases is still read, with the same assertions. |
+| `CpuSchedulerTest`, `StarvationTimerTest`, `ReadQueueTest` | The behaviour has changed: a rebuild no longer pauses for searches, and first rounds are shed at 50 ms. `CpuSchedulerTest` sets a rebuild's ratio to 1/32, so only `OverloadTest` covers larger ones. The other cases are as strict. |
+| `FetchBudgetTest`, `FinalMergeTest`, `OversizedBuffersTest`, `CorruptReadTest`, `AccessPathsTest`, `ShardEquivalenceTest` | As strict. The second to fourth now use the real scheduler. |
+| `ReadChecker` | It accepts status 429 only in the new seeds that overload a region. |
+| `RebuildRecoveryTest`, `RebuildIT`, `RebuildTest`, the simulation's seeds, three scripts of rebuilds | As strict. Those that slowed a local rebuild by small chunks now use small partitions. The expected `eta_ms` includes the replay. |
+| `CatalogRecoveryTest`, `RestoredRevocationTest`, `ScriptedUpdateTest`, `HttpServerTest`, `TestCluster`, `StoredClusterIT` | Stricter |
+| 13 of the 34 ported scripts: the six `security_` ones, the four of `FlushedSegmentCases`, both of `_delete_by_query`, and `writes_repeated_parameter_ends_leaders` | As strict, with the same documents and requests. The other 21 were not compared. |
+| `bin/test`, `.ci/run` | As strict. The logs of one full run name every class that ends in `Test`, and both linters and the models ran. Each job's exit code counts. A pattern that matches no class would pass silently. |
+| The benchmark | Not easier by default. Documents, searches and the mix of writes are unchanged, and ranks beyond 2^20 have the same distribution, but other draws. `--generated-store` omits a large store's disk reads, and `--send-timeout` and `--reconnect` allow failures, so their results do not compare with those of 0.5.0. |
+
+The same reader then read the changes of the search path. It found that a linked segment keeps the id of the old generation's segment, which two caches took for unique.
+It found no other wrong answer, also in 7,200 random searches, each repeated on three threads, with deep queries, rescoring, long lists of terms, cached aggregations and expired ticks. Nested fields, collapsing and mixed versions were only read.

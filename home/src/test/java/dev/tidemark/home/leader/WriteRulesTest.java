@@ -72,8 +72,13 @@ class WriteRulesTest {
     }
 
     @Property(tries = 180)
-    void matchesReferenceModel(@ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites, @ForAll boolean isUpgraded) {
-        SimulatedHome home = new SimulatedHome(seed, Map.of(), isUpgraded ? ClusterVersion.LATEST : ClusterVersion.MINIMUM);
+    void matchesReferenceModel(
+            @ForAll long seed,
+            @ForAll AllowRecreate allowRecreate,
+            @ForAll boolean skipWrites,
+            @ForAll boolean isUpgraded) {
+        SimulatedHome home =
+                new SimulatedHome(seed, Map.of(), isUpgraded ? ClusterVersion.LATEST : ClusterVersion.MINIMUM);
         String settings =
                 "{\"allow_recreate\":\"" + allowRecreate + "\",\"skip_writes_to_deleted\":" + skipWrites + "}";
         if (seed % 2 == 0) {
