@@ -42,6 +42,21 @@ A sleep of a computed length does not keep a share, because the kernel also desc
 CPU time that a priority lacks: with a deficit its tasks only yield, and with a large one they keep their cores. A backlog of reads also
 leaves the whole cores of that share without a worker.
 
+[ShareExperiment](node-resources/ShareExperiment.java) runs three busy rebuild tasks beside reads of 1 ms, on three cores that also run its generator.
+Two runs, as shares of the cores:
+
+| `rebuild.cpu_ratio` | offered reads | rebuild | answered reads | their p99 |
+| --- | --- | --- | --- | --- |
+| 0.25 | 0.3 | 0.58, 0.59 | 0.30 | 6, 7 ms |
+| 0.25 | 0.6 | 0.27, 0.28 | 0.60 | 12, 19 ms |
+| No rebuild | 2 | | 0.88, 0.83 | 64 ms |
+| 0.05 | 2 | 0.05, 0.05 | 0.74, 0.72 | 64 ms |
+| 0.25 | 2 | 0.25, 0.25 | 0.68, 0.67 | 64 ms |
+| 0.5 | 2 | 0.50, 0.46 | 0.44, 0.48 | 62 ms |
+| 0.75 | 2 | 0.72, 0.65 | 0.22, 0.30 | 63 ms |
+
+The reads always keep one worker, and a share gives one task at most 7/8 of a core, so a high ratio is not reached on few cores.
+
 ## Shedding
 Each step was found by a failure of `OverloadTest` or `SearchOverloadTest`, on virtual time. The mixed load has cheap reads of 0.5 ms at 40 to 45% of
 four cores, beside reads of 25 ms at 70% or 300%.
@@ -62,6 +77,27 @@ still be answered in time. The p99 of the first two seconds is 74 to 236 ms.
 
 A flow for each shape was rejected without a run: expensive searches of many shapes would each get a share.
 
+## On real processes
+0.5.0 and 0.5.0 with only these changes ran alternately, three times each, on 32 cores of an AMD EPYC. Three clusters ran side by side. **All were saturated,**
+after warm-ups of only 30 to 40 s, and the host withheld more CPU in the runs of 0.5.0 and in the first new one. So this shows no slowdown, and proves no gain in speed.
+
+| load | figure | 0.5.0 | new |
+| --- | --- | --- | --- |
+| 15,000 writes/s and 7,000 marketplace searches/s; 500,000 listings; 18 cores | The nodes' cores | 14.8, 14.9, 14.9 | 14.6, 15.0, 14.9 |
+| | Searches answered per second | 6,571, 5,353, 6,847 | 5,133, 6,915, 6,881 |
+| | Their p50, ms | 78, 225, 76 | 58, 28, 26 |
+| | Their p99, ms | 553, 586, 582 | 231, 389, 389 |
+| | Writes saved per second | 14,969, 14,960, 10,097 | 14,969, 14,970, 14,970 |
+| 3,000 cheap searches/s on two index nodes of one core | Answered per second | 2,295, 1,818, 2,244 | 1,624, 2,189, 2,178 |
+| | Their p99, ms | 407, 380, 382 | 118, 638, 821 |
+| The same, and 60 facet searches/s | Cheap ones answered per second | 766, 523, 709 | 1,686, 1,540, 1,803 |
+| | Their p50, ms | 111, 133, 136 | 41, 41, 42 |
+| | Their p99, ms | 782, 827, 776 | 614, 625, 649 |
+| | The facets' p50, ms | 5,333, 5,173, 3,942 | 172, 160, 195 |
+
+Facets no longer displace the cheap searches. **A p99 of 100 ms is not reached,** and without facets two runs had a worse one, with timeouts. The cause was not
+measured. It may be the gateways, which had one core each and shed nothing by delay, or the first second of each overload.
+
 ## Checks
 
 | planted defect | now fails |
@@ -75,6 +111,7 @@ A flow for each shape was rejected without a run: expensive searches of many sha
 whole-cluster simulation it also fails inside a blocking task. It found no violation.
 
 ## What remains
+- The p99 on real processes, with warm nodes and gateways that have CPU to spare.
 - An index node does not know a search's API key, so flows are by cost alone.
 - Up to eight reads per worker are never shed. Reads of 10 ms therefore wait up to 80 ms.
 - The gateway's limit on calls to a node ignores their cost. Its own threads are neither scheduled nor simulated.

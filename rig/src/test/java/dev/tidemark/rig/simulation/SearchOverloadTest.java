@@ -2,6 +2,10 @@ package dev.tidemark.rig.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import dev.tidemark.protocol.home.UpdateSettingsRequest;
+import dev.tidemark.core.settings.IndexSettings;
+import dev.tidemark.core.resources.CpuScheduler;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import java.time.Duration;
@@ -58,6 +62,20 @@ class SearchOverloadTest {
         assertThat(before.failureCount + after.failureCount).isZero();
         assertThat(after.getP99Millis()).isLessThan(2 * before.getP99Millis());
         assertThat(getReportedDelayMicros()).isLessThan(5_000);
+    }
+
+    @Test
+    void changedRebuildRatioReachesTheSchedulerOfADistantNode() {
+        cluster = new SizedRegion(INDEX_NODE_COUNT, 1, 1, 2).startCluster(1, Defect.NONE);
+        CpuScheduler scheduler = cluster.getNetwork().getResources("eu-index-1").getScheduler();
+        GatewayNode gateway = SimulatedCluster.listGateways(cluster.listNodes()).getFirst();
+        String key = IndexSettings.REBUILD_CPU_RATIO.key();
+
+        gateway.callHome(new UpdateSettingsRequest(Map.of(key, "0.5"), List.of()));
+        assertThat(cluster.waitUntil(() -> scheduler.getRebuildRatio() == 0.5, Duration.ofSeconds(5))).isTrue();
+
+        gateway.callHome(new UpdateSettingsRequest(Map.of(), List.of(key)));
+        assertThat(cluster.waitUntil(() -> scheduler.getRebuildRatio() == 0.25, Duration.ofSeconds(5))).isTrue();
     }
 
     /** Returns the delay by which the leader throttles low-priority writes. */
