@@ -49,7 +49,7 @@ final class OversizedBuffers {
         return new Meter(shard, yielding, bufferBytes, 2 * maxBufferBytes);
     }
 
-    int getWaitingThreadCount() {
+    synchronized int getWaitingThreadCount() {
         return account.getWaitingCount();
     }
 

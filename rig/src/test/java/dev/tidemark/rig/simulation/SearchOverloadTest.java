@@ -2,16 +2,16 @@ package dev.tidemark.rig.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import dev.tidemark.protocol.home.UpdateSettingsRequest;
-import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.core.resources.CpuScheduler;
+import dev.tidemark.core.settings.IndexSettings;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.protocol.home.UpdateSettingsRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -72,10 +72,12 @@ class SearchOverloadTest {
         String key = IndexSettings.REBUILD_CPU_RATIO.key();
 
         gateway.callHome(new UpdateSettingsRequest(Map.of(key, "0.5"), List.of()));
-        assertThat(cluster.waitUntil(() -> scheduler.getRebuildRatio() == 0.5, Duration.ofSeconds(5))).isTrue();
+        assertThat(cluster.waitUntil(() -> scheduler.getRebuildRatio() == 0.5, Duration.ofSeconds(5)))
+                .isTrue();
 
         gateway.callHome(new UpdateSettingsRequest(Map.of(), List.of(key)));
-        assertThat(cluster.waitUntil(() -> scheduler.getRebuildRatio() == 0.25, Duration.ofSeconds(5))).isTrue();
+        assertThat(cluster.waitUntil(() -> scheduler.getRebuildRatio() == 0.25, Duration.ofSeconds(5)))
+                .isTrue();
     }
 
     /** Returns the delay by which the leader throttles low-priority writes. */
