@@ -32,16 +32,35 @@ The backfill of 0.5.0 decoded every source, indexed all fields into small segmen
 
 ## Measurements
 
-[run.sh](one-pass-builder/run.sh) repeats them.
+Both sources were written by 0.5.0, and have deletions and attribute updates. *Listings* are 2.4 million of the benchmark's, in seven segments. *Products* are a million documents of another
+mapping, in six: arrays of real titles from CraigslistBargain as text, `copy_to`, a unique keyword, `nested` and a vector. A partition is a quarter of the listings, or half of the products.
+
+The figures are per document of the result, as the lowest and highest of three rounds, in which both versions ran side by side. CPU time omits the JIT compiler. **The machine was shared,** and 0.5.0
+took 70 µs when it was quieter, so the ratios say more than the times. [run.sh](one-pass-builder/run.sh) runs similar jobs on an idle machine, which has not been done.
+
+| change | method | listings: CPU µs | bytes written, peak | products: CPU µs | bytes written, peak |
+| --- | --- | --- | --- | --- | --- |
+| `english` for `description`, and a split | The backfill of 0.5.0, whatever the change | 94 to 108 | 3,670, 2,750 | 84 to 95 | 3,080, 2,230 |
+| | The builder, in a new JVM | 29 to 31 | 1,290, 1,290 | 28 to 31 | 1,050, 1,050 |
+| | Its next partition | 24 to 28 | The same | 20 to 25 | The same |
+| | With every field indexed again | 33 to 39 | 1,540, 1,530 | 32 to 38 | 1,450, 1,450 |
+| A split alone | Copying | 17 to 19 | 850, 850 | 11 to 14 | 840, 840 |
+| Another index sort | Every field | 32 to 37 | 1,540, 1,530 | | |
+| `english` for `title` | Links | 6.3 to 7.0 | 130, 68 | 4.7 to 5.7 | 60, 31 |
+| `english` for `description` | Links | 13 to 16 | 770, 355 | | |
+
+A result has 830 to 850 bytes per document either way. Every copy repeats a link, while a partition is built once per region.
+
+Live puts, with their flushes and merges, took 72 to 87 µs against 68 to 84 in 0.5.0, which is no difference. Four threads built all 2.4 million listings as one segment in a heap of 450 MB.
 
 ## Each change's own gain
 
-These are from a shared machine, whose repeats differ by up to 30%. The first three rows are profiles of four builds of a quarter of the shard, with `english` for `description`.
+These are from a shared machine, whose repeats differ by up to 30%. The first five rows are profiles of four builds of a quarter of the shard, with `english` for `description`.
 
 | change | µs per listing |
 | --- | --- |
 | The first version, which used the flush's inversion and Lucene's `PostingsEnum` | 32.0 |
-| All of the next four | 22.0 |
+| All of the next three | 22.0 |
 | Stored field lengths, instead of counting them with a cache miss per posting; postings in blocks | The writer: from 9.5 to 3.4 |
 | Runs with four bytes per occurrence, written in bulk | Writing runs: from 3.8 to 1.7 |
 | A scan of the runs' term prefixes instead of a heap | Merging terms: from 2.3 to 1.4 |
@@ -49,6 +68,9 @@ These are from a shared machine, whose repeats differ by up to 30%. The first th
 | The word cache for the ASCII parts of a text, here with one curly quote per 30 words | Analysis alone: from 21.0 to 8.0 |
 
 The last two apply to live writes too. The generator's text is all ASCII and its analyzers are built in, so the benchmark had never shown them.
+
+**Yielding.** The first version ran for up to 320 ms between two yields, in Lucene's writers of doc values and points. Its iterators now yield. Sorting a run's terms and filling a dictionary's hash table
+still take up to 110 ms without one.
 
 ## What did not help
 

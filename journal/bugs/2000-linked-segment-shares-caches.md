@@ -11,3 +11,4 @@ the field lengths, columns and combined postings of the other. The builder's see
 **Fix.** A linked segment gets a random content id as an attribute, and both caches use `ContentIds`.
 
 **Test.** The three cases of `LinkedSegmentSearchTest` fail without the fix. `BuildEquivalenceTest` now shares one cache among all generations.
+`rebuild_linked_segment_uses_old_lengths` showed the wrong scores on real processes, and passes with the fix.
