@@ -60,7 +60,7 @@ Repeating only that node's call would, by estimate, cost as much as the others s
 ### On real processes
 
 Three alternating runs of `pinned_region.py steady` on an idle machine with 32 cores: 5 million listings in 72 shards on 12 nodes of 2 cores, 7,500 writes/s and 2,000 marketplace searches/s,
-for 14 s after 68 s of warm-up. The new build had these changes, and none of the new operators.
+for 14 s after 68 s of warm-up. The new build had these changes and the new owner of a node's threads, and none of the new operators.
 
 | | 0.5.0 | new |
 | --- | --- | --- |
@@ -69,6 +69,8 @@ for 14 s after 68 s of warm-up. The new build had these changes, and none of the
 | Refused searches of 28,000 | 868, 1,562, 995 | 1,340, 274, 0 |
 
 The nodes were still compiling, with 0.1 to 0.3 cores each, which caused the refusals. A quarter of the listings cost as much as all of them had on separate machines. 23% of the searches had a second round.
+
+**Three shards were not timed.** There a node collects a whole first page and has one shard, so these changes should gain little.
 
 ## A long list of terms
 
