@@ -78,7 +78,7 @@ In the code: `BufferedIndex`, `MutableSegment`, `UpdateStore`, `FlushSchedule`, 
 
 ## The read point
 
-The column of a fresh region also applies after a timeout, and to a shard that the point has already passed by over 40 ticks.
+The column of a fresh region also applies after a timeout, and to a shard that the point has already passed by over 40 ticks and by more than its progress of the last 2 s, up to 200 ticks.
 
 The deletion of an index counts as another index, up to the first tick after it. It passes a cutover to a lost shard only if the relay knows that the cutover came first. An index with a lost shard does not. The shards of a restored index backfill without holding the point. An index with a shard that has been passed returns 503. A replica that is 200 ms behind another of its shard is not awaited until it has kept up for a second.
 An index node counts as down when it has not reported or heard from a relay for 0.7 s, or a write to its disk has not returned for 10 s.

@@ -258,7 +258,7 @@ final class CandidateSelector {
                     ? new Observation(ReplicaCondition.UNREPORTED)
                     : new Observation(ReplicaCondition.NODE_DOWN, table.getDowntime(node));
         }
-        boolean nearPoint = ReplicaTable.isNearPoint(replica, point);
+        boolean nearPoint = table.isNearPoint(replica, point);
         return switch (replica.phase()) {
             case OPENING -> new Observation(ReplicaCondition.OPENING);
             case STREAMING ->

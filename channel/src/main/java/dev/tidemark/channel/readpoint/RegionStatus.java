@@ -43,8 +43,11 @@ public record RegionStatus(
 
     /** Returns whether the replica on {@code node} has reached {@code point}, or is only a fraction of a second late for it. */
     public boolean hasReachedPoint(String node, ReplicaStatus replica) {
-        return replica.getNewestHeldSeqNo() >= point.seqNo()
-                || (passedReplicas != null && passedReplicas.contains(new LaggingReplica(node, replica.shard())));
+        return replica.getNewestHeldSeqNo() >= point.seqNo() || hasPassedReplica(node, replica);
+    }
+
+    public boolean hasPassedReplica(String node, ReplicaStatus replica) {
+        return passedReplicas != null && passedReplicas.contains(new LaggingReplica(node, replica.shard()));
     }
 
     /** Returns this status with {@code nodes} unavailable, and without their replicas. */

@@ -36,12 +36,6 @@ final class ReplicaTable {
     /** The log is kept this long for a node that is not live, whatever the retention limit. */
     private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
 
-    /**
-     * The point waits for a shard that is up to this far behind it, which is 2 s at the highest tick rate. A second copy
-     * that takes over is often that far behind, and its index returns 503 until it reaches the point.
-     */
-    private static final int MAX_AWAITED_TICK_COUNT = 40;
-
     /** The first and the last report of a replica's failures, of which none was {@link WaitPolicy#RESTART_TIMEOUT} after the previous. */
     private record FailurePeriod(long startNanos, long endNanos) {}
 
@@ -51,6 +45,7 @@ final class ReplicaTable {
 
     private final EventLoop loop;
     private final long startNanoTime;
+    private final PointDistance distance = new PointDistance();
     private final Map<String, ReceivedReport> reports = new TreeMap<>();
 
     /** For each shard, the newest tick that any replica held, by the time at which it was first reported. */
@@ -132,8 +127,9 @@ final class ReplicaTable {
 
     /** Takes the register of a relay that has reached its minimum read position. */
     void observePoint(Tick point) {
+        distance.observePoint(point, loop.getNanoTime());
         firstPointNumber = Math.min(firstPointNumber, point.number());
-        highestTickNumbers.values().removeIf(number -> isFarBehind(number, point));
+        highestTickNumbers.values().removeIf(number -> distance.isFarBehind(number, point));
         Map<ReplicaId, Long> previousNanoTimes = Map.copyOf(replayStartNanoTimes);
         replayStartNanoTimes.clear();
         reports.forEach((node, received) -> received.report().replicas().stream()
@@ -142,13 +138,13 @@ final class ReplicaTable {
                 .forEach(id -> replayStartNanoTimes.put(id, previousNanoTimes.getOrDefault(id, loop.getNanoTime()))));
     }
 
-    private static boolean isReplayingFarBehind(ReplicaStatus replica, Tick point) {
+    private boolean isReplayingFarBehind(ReplicaStatus replica, Tick point) {
         return replica.phase() == ReplicaStatus.Phase.STREAMING && !isNearPoint(replica, point);
     }
 
-    static boolean isNearPoint(ReplicaStatus replica, Tick point) {
+    boolean isNearPoint(ReplicaStatus replica, Tick point) {
         return !replica.heldTicks().isEmpty()
-                && !isFarBehind(replica.heldTicks().getLast().number(), point);
+                && !distance.isFarBehind(replica.heldTicks().getLast().number(), point);
     }
 
     /** Returns how long the replica has been replaying far behind the point, divided by the loop's timeout scale. */
@@ -166,11 +162,7 @@ final class ReplicaTable {
 
     /** Returns whether this relay has seen the point move far past every replica of {@code shard}. */
     boolean isShardBehindReadPoint(Tick point, ShardId shard) {
-        return isFarBehind(Math.max(firstPointNumber, highestTickNumbers.getOrDefault(shard, 0L)), point);
-    }
-
-    private static boolean isFarBehind(long tickNumber, Tick point) {
-        return tickNumber < point.number() - MAX_AWAITED_TICK_COUNT;
+        return distance.isFarBehind(Math.max(firstPointNumber, highestTickNumbers.getOrDefault(shard, 0L)), point);
     }
 
     void discardExpiredEntries() {

@@ -56,7 +56,7 @@ public final class Publisher implements AutoCloseable {
     private static final long MIN_BURST_BYTES = 24 << 10;
 
     /** From this rate on, partial frames do not wait, so that less remains to be indexed when their tick arrives. */
-    private static final long BUSY_BYTES_PER_SECOND = 5_000_000;
+    private static final long BUSY_BYTES_PER_SECOND = 2_500_000;
 
     private static final long MAX_READ_AHEAD_BYTES = 32 << 20;
     private static final int MAX_LOGGED_SUBSCRIPTION_COUNT = 16;
@@ -151,7 +151,7 @@ public final class Publisher implements AutoCloseable {
 
     /** Returns whether the log has recently grown so fast that a second copy might not fit a WAN link. */
     public boolean isBusy() {
-        return logRate.getPeakBytesPerSecond() >= BUSY_BYTES_PER_SECOND / 2;
+        return logRate.getPeakBytesPerSecond() >= BUSY_BYTES_PER_SECOND;
     }
 
     public long getPeakBytesPerSecond() {

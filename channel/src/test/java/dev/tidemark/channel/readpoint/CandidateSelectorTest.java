@@ -193,6 +193,25 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(68)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 40", "2, 40", "5, 100", "10, 200", "100, 200"})
+    void waitsForAShardThatIsUpToTwoSecondsBehind(int ticksPer100Millis, int awaitedTickCount) {
+        for (int step = 0; step <= 30; step++) {
+            simulation.runFor(Duration.ofMillis(100));
+            point = createTick(1_000 + step * ticksPer100Millis);
+            table.observePoint(point);
+        }
+        long number = point.number();
+        reportOtherIndex(number, number + 1);
+        ReplicaStatus current = createReplica(2, 0, STREAMING, 0, number, number + 1);
+
+        report("index-1", current, createReplica(2, 1, STREAMING, 0, number - awaitedTickCount - 1));
+        assertThat(selectTickNumber(number + 1)).contains(number + 1);
+
+        report("index-1", current, createReplica(2, 1, STREAMING, 0, number - awaitedTickCount));
+        assertThat(selectTickNumber(number + 1)).isEmpty();
+    }
+
     @Test
     void doesNotEndACatchUpWhileAShardOfAnotherIndexOpens() {
         catchingUp = true;

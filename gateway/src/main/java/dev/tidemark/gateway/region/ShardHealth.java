@@ -64,6 +64,7 @@ public record ShardHealth(
         Set<ShardId> answeringShards = findAnsweringShards(status);
         Set<ShardId> settledShards = status.replicas().getOrDefault(node, List.of()).stream()
                 .filter(replica -> isAnswering(replica, status)
+                        || status.hasPassedReplica(node, replica)
                         || (replica.getState() != ReplicaStatus.State.FOLLOWING
                                 && !answeringShards.contains(replica.shard())))
                 .map(ReplicaStatus::shard)

@@ -62,8 +62,8 @@ public final class Proposer {
     /** A batch of this size compresses well enough, and is sealed after half of the batch interval. */
     private static final int EARLY_BATCH_RECORD_COUNT = 100;
 
-    /** This many records share the fixed cost of a tick well enough, and get one after half of the tick interval. */
-    private static final int EARLY_TICK_RECORD_COUNT = 1_000;
+    /** This many records share the fixed cost of a tick well enough, and get one after a fifth of the tick interval. See journal/tick-interval.md. */
+    private static final int EARLY_TICK_RECORD_COUNT = 500;
 
     /** Bounds the rate of the ticks that clients request, each of which costs every replica a reader. */
     private static final int MAX_REQUESTED_TICKS_PER_INTERVAL = 10;
@@ -316,6 +316,7 @@ public final class Proposer {
      * The regions can then show them without a leader. Followers learn of a commit with the next entry.
      */
     CompletableFuture<@Nullable Void> awaitTickOnFollowers() {
+        requestTick();
         return (hasRecordsAfterTick() ? nextTickProposal.thenCompose(proposal -> proposal.committed) : awaitCommit())
                 .thenCompose(_ -> awaitCommit());
     }
@@ -378,7 +379,7 @@ public final class Proposer {
             return tickNanos + tickIntervalNanos / MAX_REQUESTED_TICKS_PER_INTERVAL;
         }
         return tickNanos
-                + (nextSeqNo - tick.seqNo() > EARLY_TICK_RECORD_COUNT ? tickIntervalNanos / 2 : tickIntervalNanos);
+                + (nextSeqNo - tick.seqNo() > EARLY_TICK_RECORD_COUNT ? tickIntervalNanos / 5 : tickIntervalNanos);
     }
 
     private void scheduleSeal(long deadlineNanos) {

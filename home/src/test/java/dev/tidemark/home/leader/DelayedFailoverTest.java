@@ -31,6 +31,17 @@ class DelayedFailoverTest {
     }
 
     @Test
+    void waitsForNoWholeTickInterval() {
+        long startNanos = home.simulation.getNanoTime();
+        for (int writeCount = 0; writeCount < 50; writeCount++) {
+            home.write(createIndexWrite("a", "{}"));
+        }
+
+        assertThat(Duration.ofNanos(home.simulation.getNanoTime() - startNanos).dividedBy(50))
+                .isLessThan(Duration.ofMillis(20));
+    }
+
+    @Test
     void reportsAnUnknownOutcomeIfTheLeaderFailsBeforeTheTick() {
         long startSeqNo = home.getApplied().seqNo();
         CompletableFuture<WriteResponse> response = home.send(new WriteRequest(List.of(createIndexWrite("a", "{}"))));

@@ -210,7 +210,7 @@ class SequencerTest {
     }
 
     @Test
-    void ticksTwicePerIntervalUnderLoad() {
+    void ticksUpToFiveTimesPerIntervalUnderLoad() {
         SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "100000"));
         home.createIndex(INDEX_NAME, "");
         long firstNumber = home.getApplied().tick().number();
@@ -220,7 +220,7 @@ class SequencerTest {
         }
         home.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(19L, 21L);
+        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(40L, 51L);
     }
 
     @Test

@@ -26,6 +26,9 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
     /** From this seed on, nodes have zones, and are replaced so soon that most faults begin a replacement. The log nodes are at home. */
     static final long FIRST_ZONES_SEED = 2_000_000_001;
 
+    /** One seed in this many has the tick rate of a loaded cluster, which multiplies its events. */
+    private static final int FAST_TICK_SEED_PERIOD = 32;
+
     private static final List<String> REGIONS = List.of("home", "eu", "ap");
     private static final int NODES_PER_ROLE = 3;
 
@@ -39,7 +42,8 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
         addSpareNodes(nodes, random);
         Map<String, String> settings = new TreeMap<>();
         settings.put("timer_scale", selectElement(random, List.of("1", "2", "2", "2", "3")));
-        settings.put("tick_interval", selectElement(random, List.of("100ms", "250ms")));
+        String tickInterval = selectElement(random, List.of("100ms", "250ms"));
+        settings.put("tick_interval", seed % FAST_TICK_SEED_PERIOD == 0 ? "20ms" : tickInterval);
         settings.put("log.first_seq_no", selectElement(random, List.of("1", "2147483500")));
         settings.put("channel.retention_time", selectElement(random, List.of("500ms", "1s", "3s", "6h")));
         settings.put("index.commit_interval", selectElement(random, List.of("300ms", "1s", "5s")));
