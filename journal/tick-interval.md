@@ -1,7 +1,6 @@
 # The tick interval
 
-2027-01-06. **Decision:** 100 ms, and half of that under load. [write-path-lag.md](write-path-lag.md) measured it again at 30,000
-writes/s, and kept it.
+2027-01-06, and 2027-01-10. **Decision:** 100 ms, and [a fifth of that under load](#ticks-of-20-ms-under-load).
 
 ## The problem
 
@@ -36,3 +35,23 @@ The host withheld much CPU time during the first two.
 
 A tick's cost is per shard and per relay, not per write, so its share should be smaller at 30,000 writes/s. That was not
 measured.
+
+## Ticks of 20 ms under load
+
+2027-01-10. A tick now follows after a fifth of the interval once 500 records wait, instead of half once 1,000 wait. Partial frames no longer wait above 2.5 MB/s of log. That threshold was 5 MB/s, and smaller records had taken the peak below it.
+The set-up is that of [lease-renewals](lease-renewals.md#measurement); the trial had 2 MB/s, and also the rule for [a late replica](late-replica.md).
+
+| ms | before | after |
+| --- | --- | --- |
+| Remote lag p50 | 193.5, 195.6, 195.6 | 175.1, 175.1, 173.1 |
+| Remote lag p99.9 | 266, 261, 297 | 281, 229, 239 |
+| Stage `tick`, p50: the ticks' own gain | 24.7, 24.3, 23.2 | 10.2, 10.4, 9.6 |
+| Stage `apply`, p50: smaller steps, earlier frames and the late replica | 11.7, 12.4, 12.2 | 7.8, 7.9, 7.5 |
+| Acknowledgement p50; p99 | 13.6, 14.5, 14.6; 40, 43, 47 | 13.3, 13.4, 12.6; 60, 41, 40 |
+| Search p50; p99 | 9.2, 9.2, 9.5; 28, 26, 27 | 9.2, 9.2, 9.0; 29, 29, 29 |
+| Cores of all nodes | 15.1, 15.7, 15.7 | 16.5, 17.3, 15.7 |
+
+So 20 ms of lag cost about 6% more CPU time. **The cost to searches at their peak is not measured:** a cached response lasts one tick, and 2,000 searches/s hardly repeat within one. If they lose over 5% there, this should be reverted.
+
+Tolerances that counted ticks would have shrunk by 2.5. `PointDistance` now awaits a shard for 2 s of the point's progress, and a replica keeps each tick for 32 more instead of 16.
+We did not multiply all of its held ticks by 2.5: a relay compares every tick with every replica's list, so a stalled point would cost six times as much. One simulation seed in 32 has ticks of 20 ms.

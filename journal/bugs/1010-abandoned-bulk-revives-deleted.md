@@ -78,7 +78,7 @@ The benchmark's writes rose from 16 to 50 ms at p90 after 0.4.0. The waits for a
 
 Two bulks through different gateways often share a popular id, and one overtakes the other. Real processes had such waits too, in 22% of the writes before the reservations, but four cores were overloaded at that rate, so that count proves little.
 
-Home does not ask for a renewal, and waits for the next periodic one. It has no call to a gateway, so the gateway would need a long poll. That would also shorten the time that a gateway has to read a close. It is not built.
+Home does not ask for a renewal, and waits for the next periodic one. It has no call to a gateway, so the gateway would need a long poll. That would also shorten the time that a gateway has to read a close. It was [built later](../lease-renewals.md).
 
 **A test of the reservations,** by an independent model tester, on real processes at a round trip of 250 ms. Of 1,108 abandoned writes, under pauses and kills of gateways and leaders, none replaced a later one. The same campaign had 46 violations without the reservations.
 Beside distant writers of the same documents, home's clients completed 1.6 to 5.5 times fewer writes, and their p99 rose from about 0.13 s to between 0.4 and 0.7 s (one run each, on shared cores). Only a rule by field would avoid that for a counter.

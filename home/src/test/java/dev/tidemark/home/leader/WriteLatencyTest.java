@@ -84,6 +84,23 @@ class WriteLatencyTest implements WriteAuthorization {
         assertThat(writer.computePercentileMillis(0.99)).isLessThanOrEqualTo(maxP99Millis);
     }
 
+    /** See "What remains" in journal/lease-renewals.md for the limits with a distant writer of unversioned hot ids. */
+    @ParameterizedTest
+    @CsvSource({"0, 25", "0.5, 600"})
+    void delaysLocalBulksOnlyForADistantWriterOfTheSameDocuments(double distantHotRatio, long maxP99Millis) {
+        Writer local = new Writer(2, Duration.ZERO);
+        Writer distant = new Writer(1, Duration.ofMillis(250));
+        createDocuments();
+
+        local.scheduleBulks(40, Duration.ofSeconds(10), () -> createPriceUpdate(0.5));
+        distant.scheduleBulks(10, Duration.ofSeconds(10), () -> createPriceUpdate(distantHotRatio));
+        home.simulation.runFor(Duration.ofSeconds(20));
+
+        System.out.println("XX " + local.computePercentileMillis(0.5) + " " + local.computePercentileMillis(0.99) + " " + distant.computePercentileMillis(0.5) + " " + distant.computePercentileMillis(0.99));
+        assertThat(local.computePercentileMillis(0.99)).isLessThanOrEqualTo(maxP99Millis);
+        assertThat(distant.computePercentileMillis(1)).isLessThanOrEqualTo(1_500);
+    }
+
     private void createDocuments() {
         home.createIndex(Writes.INDEX_NAME, "");
         home.write(IntStream.range(0, HOT_ID_COUNT)
