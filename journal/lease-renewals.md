@@ -54,7 +54,7 @@ While a follower lags, an acknowledgement waits until the other follower knows o
 
 ## What remains
 
-With a writer 250 ms away that updates the same 100 ids without versions, home's bulks still wait for its reservations. DISTANT_FIGURES
+With a writer 250 ms away that updates the same 100 ids without versions, home's bulks still wait for its reservations. In `WriteLatencyTest`, with 10 such bulks a second, home's take 210 and 348 ms at p50 and p99, and the distant ones 820 and 1,158. If the distant writer has other ids, they take 6 and 15, and 256 and 267.
 
 **No renewal scheme removes that.** A confirmation is a round trip old when it arrives. If the document changes more often, some write X always arrived after it, and the leader cannot tell whether X came from the client of the distant write W after it gave up.
 So either X waits, or W never runs (`NO_RESERVATION` in the model), or W is not ordered after X. Each way to do the last changes what clients see:

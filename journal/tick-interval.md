@@ -53,5 +53,5 @@ The set-up is that of [lease-renewals](lease-renewals.md#measurement); the trial
 
 So 20 ms of lag cost about 6% more CPU time. **The cost to searches at their peak is not measured:** a cached response lasts one tick, and 2,000 searches/s hardly repeat within one. If they lose over 5% there, this should be reverted.
 
-Tolerances that counted ticks would have shrunk by 2.5. `PointDistance` now awaits a shard for 2 s of the point's progress, and a replica keeps each tick for 32 more instead of 16.
+Tolerances that counted ticks would have shrunk by 2.5. `PointDistance` now awaits a shard for 2 s of the point's progress, and a replica keeps each tick for 24 more instead of 16.
 We did not multiply all of its held ticks by 2.5: a relay compares every tick with every replica's list, so a stalled point would cost six times as much. One simulation seed in 32 has ticks of 20 ms.

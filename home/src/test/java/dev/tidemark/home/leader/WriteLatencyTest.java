@@ -86,7 +86,7 @@ class WriteLatencyTest implements WriteAuthorization {
 
     /** See "What remains" in journal/lease-renewals.md for the limits with a distant writer of unversioned hot ids. */
     @ParameterizedTest
-    @CsvSource({"0, 25", "0.5, 600"})
+    @CsvSource({"0, 25", "0.5, 400"})
     void delaysLocalBulksOnlyForADistantWriterOfTheSameDocuments(double distantHotRatio, long maxP99Millis) {
         Writer local = new Writer(2, Duration.ZERO);
         Writer distant = new Writer(1, Duration.ofMillis(250));
@@ -96,7 +96,6 @@ class WriteLatencyTest implements WriteAuthorization {
         distant.scheduleBulks(10, Duration.ofSeconds(10), () -> createPriceUpdate(distantHotRatio));
         home.simulation.runFor(Duration.ofSeconds(20));
 
-        System.out.println("XX " + local.computePercentileMillis(0.5) + " " + local.computePercentileMillis(0.99) + " " + distant.computePercentileMillis(0.5) + " " + distant.computePercentileMillis(0.99));
         assertThat(local.computePercentileMillis(0.99)).isLessThanOrEqualTo(maxP99Millis);
         assertThat(distant.computePercentileMillis(1)).isLessThanOrEqualTo(1_500);
     }

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** The exact snapshots of one replica, by tick. {@link #acquireTick} is thread-safe; the rest is for the event loop. */
 public final class HeldTicks {
     /**
-     * By level; the last count is for all higher ones. Every tick thus stays for 32 more, in which a relay can publish
+     * By level; the last count is for all higher ones. Every tick thus stays for 24 more, in which a relay can publish
      * it, and every eighth for 128, in which a shard that is behind can reach it.
      */
-    private static final int[] TICK_COUNTS = {16, 16, 8, 8, 4, 2};
+    private static final int[] TICK_COUNTS = {12, 8, 8, 8, 4, 2};
 
     private final ConcurrentNavigableMap<Long, HeldTick> ticks = new ConcurrentSkipListMap<>();
     private final Consumer<HeldTick> releaser;
