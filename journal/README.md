@@ -14,6 +14,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [write-path-speed](write-path-speed.md) | The store's layout; full documents or patches on the WAN |
 | [write-latency](write-latency.md) | The latency of an acknowledgement, and the leader's highest rate |
 | [cost-of-fixes](cost-of-fixes.md) | Latency, lag and CPU time of 0.5.0 beside 0.4.0 |
+| [lease-renewals](lease-renewals.md) | Renewing a write's lease on demand; why a distant writer of hot ids delays others |
 | [write-stalls](write-stalls.md) | The leader's stalls after compactions |
 | [write-path-lag](write-path-lag.md) | Compression, and the write path's share of the lag |
 | [tick-interval](tick-interval.md) | Lag against CPU |

@@ -11,7 +11,7 @@ would add thousands of lines to the write path. A customer has no such limit.
 - `GeneratedIndex` presents a generated listing as the two values that RocksDB would hold. `Database` uses it where a lookup finds no row,
   and `RangeScanner` merges it into its cursor. A price change stores only its patch, on top of the generated source. No other code of `home` knows of it.
 - The generator is `rig`'s `GeneratedListings`, found by a `ServiceLoader`. Without that jar, the setting stops a log node at its start.
-  The tarball has the jar, for `demo`, so there the setting alone protects a cluster.
+  The tarball has that jar, for `demo`, so at first the setting alone protected a cluster. The service is now registered outside the jar, in `rig/src/checkout`.
 - Listing `i` has position `2 + i`. `log.first_seq_no` starts the log above these.
 - The first generation of the index is empty, because no record has announced the listings. So `bench` rebuilds it from home before it reads.
 

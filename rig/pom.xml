@@ -59,6 +59,12 @@
   </dependencies>
 
   <build>
+    <testResources>
+      <!-- Registers the generated store. It is in no jar, so only a checkout can enable that; see bin/tidemark. -->
+      <testResource>
+        <directory>src/checkout</directory>
+      </testResource>
+    </testResources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

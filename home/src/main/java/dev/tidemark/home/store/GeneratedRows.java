@@ -15,7 +15,7 @@ public interface GeneratedRows {
     /** The position of row 0. Each further row has the next one, and all precede the cluster's first record. */
     long FIRST_SEQ_NO = 2;
 
-    /** Only the jar of {@code rig} has an implementation. */
+    /** Only {@code rig} has an implementation, and only a source checkout registers it. */
     interface Provider {
         /** Throws {@link IllegalArgumentException} for a malformed {@code specification}. */
         GeneratedRows createRows(String specification);
@@ -30,7 +30,7 @@ public interface GeneratedRows {
         GeneratedRows rows = ServiceLoader.load(Provider.class)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("setting [" + HomeSettings.GENERATED_ROWS.key()
-                        + "] is for tests only, and needs the jar tidemark-rig"))
+                        + "] is for benchmarks, and works only in a source checkout"))
                 .createRows(specification);
         long minSeqNo = FIRST_SEQ_NO + rows.getRowCount();
         long firstSeqNo = settings.get(HomeSettings.FIRST_SEQ_NO);
