@@ -28,6 +28,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [admission-classes](admission-classes.md) | How a batch job yields to other writes and to searches |
 | [write-hold](write-hold.md) | Holding writes after a restore |
 | [cluster-version](cluster-version.md) | One committed version, and how earlier builds are refused |
+| [oldest-running-release](oldest-running-release.md) | Why a rolling upgrade starts from 0.5.0 |
 | [small-records](small-records.md) | Attribute updates without their source; their rule in a backfill; scripts |
 | [attribute-updates-test](attribute-updates-test.md) | An independent test of attribute updates, increments and the new shard |
 | [recovery-fixes-test](recovery-fixes-test.md) | An independent test of the recovery and update fixes |
@@ -40,7 +41,9 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [packet-loss](packet-loss.md) | Parity on further connections while a link loses packets |
 | [bulk-pacing](bulk-pacing.md) | Sharing a link between backfills and the live stream |
 | [read-point](read-point.md) | A watermark that never decreases, without a leader |
+| [late-replica](late-replica.md) | Passing one late replica of a shard |
 | [placement](placement.md) | Which node holds which replica |
+| [placement-by-size](placement-by-size.md) | Exchanging large shards for small ones |
 | [zones-and-lost-nodes](zones-and-lost-nodes.md) | Zones, and why a lost node is no drained node |
 | [log-regions](log-regions.md) | Log nodes in three regions, and moving home |
 | [region-loss-test](region-loss-test.md) | An independent test of log regions, moves of home and lost nodes |
@@ -66,6 +69,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [source-compression](source-compression.md) | Index size against CPU per hit |
 | [idle-shards](idle-shards.md) | The cost of a tick without writes |
 | [cpu-scheduler](cpu-scheduler.md) | Priorities of replication, searches and rebuilds |
+| [node-resources](node-resources.md) | One owner of a node's threads, memory and load state; shedding by delay and cost |
 | [heap-budget](heap-budget.md) | The collector and the page cache during a rebuild |
 | [resource-budgets](resource-budgets.md) | One owner each for heap, disk and file mappings |
 
@@ -79,6 +83,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [cluster-cost](cluster-cost.md) | CPU per role of the new shard and attribute updates, beside 0.3.0 |
 | [marketplace-peak](marketplace-peak.md) | The regional and the whole peak on separate machines |
 | [time-profile](time-profile.md) | Where the time goes at full size, beside its limits |
+| [search-operators](search-operators.md) | Combined postings, row codes and facets in one pass |
+| [search-fan-out](search-fan-out.md) | The fixed costs of many shards and nodes |
 | [search-queue](search-queue.md) | Starting search workers by the queued work |
 | [large-shard-costs](large-shard-costs.md) | Rows, sorts, facets and fixed costs on 6.7 million listings |
 | [text-matching](text-matching.md) | Vectorized unions, and the distance from the prototype |
@@ -109,6 +115,9 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | --- | --- |
 | [backfill](backfill.md) | Copying documents while they change |
 | [rebuild-speed](rebuild-speed.md) | The CPU time and disk space of a rebuild |
+| [one-pass-builder](one-pass-builder.md) | Final segments in one pass, and which fields a change affects |
+| [pinned-rebuild](pinned-rebuild.md) | A local rebuild from partitions, each at its own tick |
+| [partition-rebuild-test](partition-rebuild-test.md) | An independent test of that rebuild |
 | [rebuild-takeover](rebuild-takeover.md) | When a copy waits for its peer, and when it builds the shard itself |
 | [rebuild-safeguards](rebuild-safeguards.md) | Dropped fields, and pending manual cutovers |
 | [rebuild-rollback](rebuild-rollback.md) | Returning to the previous generation |
@@ -150,6 +159,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [small-machines](small-machines.md) | Five regions on two cores |
 | [aot-cache](aot-cache.md) | The JDK's ahead-of-time cache, which is not used |
 | [final-fix-test](final-fix-test.md) | An independent test of the last fixes, the caches and compressed sources |
+| [lease-test](lease-test.md) | An independent test of renewals on demand and the late replica |
 | [manual-contradictions](manual-contradictions.md) | Each contradiction in the manual of 0.4.0, and which side was wrong |
 | [manual](manual.md) | What the manual keeps, and how it was checked |
 | [internals](internals/README.md) | Exact rules, thresholds and test methods |
@@ -161,6 +171,9 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | measurements | topic |
 | --- | --- |
 | [lag-measurement](lag-measurement.md) | The benchmark's method |
+| [bench-overload](bench-overload.md) | How `bench` hid overload |
+| [generated-store](generated-store.md) | Log nodes that compute unchanged listings |
+| [time-profile-0.5.0](time-profile-0.5.0.md) | Where the time goes in 0.5.0, at the regional peak |
 | [peer-comparison](peer-comparison.md) | CPU time beside a tuned OpenSearch |
 | [interface-timings](interface-timings.md) | Requests and commands outside the workload |
 | [large-data](large-data.md) | One large shard, and a store beyond memory |

@@ -721,6 +721,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1850](1850-lagging-region-revokes-added-member.md) | open | stall | With TLS, a lagging region makes a restored home revoke a member that was added again. Remaining: if the exports are skipped, if the newest region does not report during `recover` or `load`, or with a late clock. | RestoredRevocationTest, CatalogRecoveryTest |
 | [1890](1890-documented-prometheus-job-gets-401.md) | fixed | promise | The manual's Prometheus job gets 401 from service discovery. | none |
 | [1891](1891-load-swaps-numbered-columns.md) | fixed | wrong | Caused by the fix of 1820: `load` swaps columns below a reordered header whose names are numbers. | DocumentReaderTest |
+| [1900](1900-expired-write-without-epoll.md) | fixed | loss | Without epoll, as on ARM, a write whose `timeout` has passed at a paused gateway overwrites a later one. | HttpServerTest |
 | [1960](1960-revoked-relay-stalls-backfill.md) | fixed | stall | With TLS, a revoked relay that keeps running stalls its region's backfill after a restore. | TransportTlsTest |
 | [2000](2000-linked-segment-shares-caches.md) | fixed | wrong | Never released: after a linked rebuild, two generations on one node share field lengths and access paths. | `rebuild_linked_segment_uses_old_lengths`, LinkedSegmentSearchTest |
 
@@ -758,6 +759,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 
 Suspected losses and wrong answers come first. Most are from reading.
 
+- In a simulation, a batch job beside other writes can fall to a quarter of the capacity, because [reports alias with ticks](../admission-classes.md#the-controller-on-other-seeds).
 - Seed 1000910913 exceeds 3 s of lag with the code of `1f4bd8bd`. By its trace, the retention of 1 s ended before a relay had left a log node that was cut from the new leader.
 - By reading: while relays wait for home (1803), a small index could move the point past a late shard; three attempts did not show it. After 60 s without reports, they may discard the log that the old point needs.
 - If only a newer region has writes to a deleted index, `load` advises `recover`, and `recover` advises `load`. `--replace-topology` drops the backup's `admissionSeqNos`.
