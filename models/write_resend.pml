@@ -13,6 +13,7 @@
  * With LEASES (LeaseIssuer, LeaseRules), the gateway may stop vouching for the write: it dies, its client disconnects, or its
  * key is revoked. Another request may delete the document at any time; an overwrite has the same rule. Also checked: the write is not sequenced after a delete
  * that followed that moment, nor a lease's duration after it. The write's request may first delete the document itself.
+ * The gateway may still transmit an abandoned write, with a lease whose position precedes the request's arrival.
  *
  * With CONTENTION (WriteTimeline, LeaseReservations), one transmission to one leader competes with WRITERS other requests for its
  * document. They arrive and are sequenced at any time, in any order, with a record or as a no-op. Checked instead: the write replaces none that arrived after its
@@ -33,6 +34,7 @@
  *   NO_DEADLINE        a leader sequences a write after its deadline
  *   NO_LEASE_POSITION  a leader lets a valid lease recreate a document whose delete the gateway has not seen
  *   NO_LEASE_DEADLINE  a lease lasts from its arrival, so a delayed one is valid
+ *   LEASE_AFTER_CLOSE  the transmission of an abandoned write has the gateway's newest position
  *   NO_DELETE_HISTORY  a request forgets the other request's tombstone once its own delete has replaced it
  *   ONE_WAIT           a request that has waited for one write replaces the later ones
  *   NO_ARRIVAL_HISTORY a write hides the later arrival of the write before it
@@ -219,9 +221,12 @@ inline elect_leader() {
 inline advance_gateway() {
   s = (waiting -> sends[send_count - 1].answered_by : NO_SEND);
   if
-  :: !waiting && send_count < SENDS && !abandoned ->
+  :: !waiting && send_count < SENDS && !lease_duration_elapsed ->
 #ifdef LEASES
      issue_lease(sends[send_count].lease);
+#ifndef LEASE_AFTER_CLOSE
+     sends[send_count].lease.follows_delete = sends[send_count].lease.follows_delete && !abandoned;
+#endif
 #endif
      choose(sends[send_count].epoch, current_epoch);
      sends[send_count].unconfirmed_epochs = unconfirmed_epochs;

@@ -45,7 +45,9 @@ final class WriteTimeline {
             if (requestId.equals(otherId)) {
                 return overtakingNanos;
             }
-            boolean sentEarlier = requestId.getMostSignificantBits() == otherId.getMostSignificantBits()
+            WriteLease lease = request.findLease();
+            boolean sentEarlier = (lease == null || !lease.hasNoDuration())
+                    && requestId.getMostSignificantBits() == otherId.getMostSignificantBits()
                     && requestId.getLeastSignificantBits() < otherId.getLeastSignificantBits();
             long arrivalNanos = sentEarlier ? overtakingNanos : latestArrivalNanos;
             return arrivalNanos > request.getStartNanos() ? arrivalNanos : NO_ARRIVAL;

@@ -455,6 +455,27 @@ class WriteLeaseTest implements HomeClient, WriteAuthorization {
         assertThat(home.getLastSource()).isEqualTo("{'state':'sold'}");
     }
 
+    /** The gateway is still parsing the abandoned request while it saves the later one, whose source may be the stored one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"{'doc':{'views':1}}", "{'doc':{'views':0}}"})
+    void replacesNoWriteThatItsGatewaySavedAfterTheDisconnect(String laterBody) {
+        assertThat(home.awaitResponse(sendWrites(false, Writes.createUpdate("a", laterBody))))
+                .allMatch(result -> result.error() == null);
+        home.simulation.runFor(Duration.ofMillis(100));
+        disconnected = true;
+
+        assertThat(home.awaitResponse(sendWrites(false, OPEN)).getFirst().getHttpStatus())
+                .isEqualTo(429);
+        assertThat(home.getLastSource()).contains("views");
+    }
+
+    @Test
+    void savesTheWriteOfAClientThatDisconnectsAtOnceIfItsDocumentIsUnchanged() {
+        disconnected = true;
+
+        assertThat(home.awaitResponse(sendWrites(false, OPEN))).allMatch(WriteResult::hasRecord);
+    }
+
     @Test
     void returnsOnlyTheOvertakenWriteOfASharedRequest() {
         writeDelay = Duration.ofMillis(50);

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -34,12 +36,18 @@ final class LeaseIssuer {
     /** A longer time between two rounds is a pause of the process. It needs as long again to notice the connections that closed meanwhile. */
     private static final Duration MIN_PAUSE_DURATION = Duration.ofMillis(250);
 
+    /** The start of a request omits a wait in the gateway of up to this long. */
+    private static final Duration MAX_UNCOUNTED_DELAY = Duration.ofMillis(250);
+
     private final HomeClient home;
     private final EventLoop loop;
     private final long senderId;
     private final LeaderClock clock;
     private final Map<Long, WriteAuthorization> authorizationsByRequestNumber = new ConcurrentHashMap<>();
     private final AtomicInteger unansweredRenewalCount = new AtomicInteger();
+
+    /** The position that this sender knew at each round of the last {@link WriteLease#GRACE_PERIOD}. */
+    private final ConcurrentNavigableMap<Long, Long> knownSeqNosByNanoTime = new ConcurrentSkipListMap<>();
 
     /** The polls that may start. One that has ended without a demand returns here only in the next round, which bounds their rate. */
     private final AtomicInteger startablePollCount = new AtomicInteger(POLL_COUNT);
@@ -68,8 +76,24 @@ final class LeaseIssuer {
         authorizationsByRequestNumber.remove(requestNumber);
     }
 
-    /** Returns the lease of a request that reached the sender at {@code startNanos}. */
-    WriteLease createLease(ClockSample sample, long startNanos) {
+    /**
+     * Returns the lease of a request that already has its number, and reached the sender at {@code startNanos}. A client that has
+     * disconnected may since have sent other writes, which {@code sample} can cover. Its lease therefore ends before the request's arrival,
+     * so that the request changes only documents without a later write.
+     */
+    WriteLease createRequestLease(ClockSample sample, long startNanos, WriteAuthorization authorization) {
+        WriteLease lease = createLease(sample, startNanos);
+        if (authorization.isAwaited()) {
+            return lease;
+        }
+        long earliestArrivalNanos = startNanos - MAX_UNCOUNTED_DELAY.toNanos();
+        Map.Entry<Long, Long> known = knownSeqNosByNanoTime.floorEntry(earliestArrivalNanos);
+        long endNanos = sample.convertDeadline(earliestArrivalNanos);
+        return new WriteLease(
+                lease.epochId(), known == null ? 0 : Math.min(known.getValue(), lease.seqNo()), endNanos, endNanos);
+    }
+
+    private WriteLease createLease(ClockSample sample, long startNanos) {
         long durationNanos = roundTripNanos + loop.scaleTimeout(2 * RENEWAL_INTERVAL.toNanos());
         return new WriteLease(
                 sample.timestamp().epochId(),
@@ -97,8 +121,12 @@ final class LeaseIssuer {
         }
         lastRoundNanos.set(nowNanos);
         startablePollCount.addAndGet(endedPollCount.getAndSet(0));
-        ClockSample sample = mayRenewLeases() ? clock.findSample() : null;
-        if (sample == null) {
+        ClockSample sample = clock.findSample();
+        if (sample != null) {
+            knownSeqNosByNanoTime.put(loop.getNanoTime(), sample.timestamp().seqNo());
+        }
+        knownSeqNosByNanoTime.headMap(nowNanos - WriteLease.GRACE_PERIOD.toNanos()).clear();
+        if (sample == null || !mayRenewLeases()) {
             var _ = reviewRequests(authorizationsByRequestNumber.keySet());
             return;
         }

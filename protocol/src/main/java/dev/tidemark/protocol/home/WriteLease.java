@@ -18,6 +18,11 @@ public record WriteLease(long epochId, long seqNo, long startNanos, long deadlin
     /** For this long after {@code deadlineNanos}, the requests may still change documents that have had no write after {@code seqNo}. */
     public static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
+    /** Returns whether a client had already disconnected. Its request may then have a higher number than one that the client sent later. */
+    public boolean hasNoDuration() {
+        return deadlineNanos == startNanos;
+    }
+
     /**
      * Replaces the lease of each request whose id consists of {@code senderId} and one of {@code requestNumbers}.
      *

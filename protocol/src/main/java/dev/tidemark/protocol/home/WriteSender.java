@@ -120,7 +120,7 @@ public final class WriteSender {
                             sample.convertDeadline(deadlineNanos)));
             callLeader(request.withDelivery(
                     new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts)),
-                    leases.createLease(sample, deadlineNanos - timeout.toNanos())));
+                    leases.createRequestLease(sample, deadlineNanos - timeout.toNanos(), authorization)));
             leases.maybeStartPolls(sample);
         }
 
