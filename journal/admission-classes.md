@@ -98,12 +98,14 @@ No search was refused there; a run without pinning and with 1 GB heaps refused 4
 
 2027-01-10. `BatchJobSimulationTest` runs one seed, and two unrelated changes each made it fail. On eight seeds and its three jobs, the controller met all of the test's limits in only 8 of 24 runs. A trace showed two causes.
 
-- **The probe overshot.** The capacity kept growing during the 0.7 s for which a queue must last before it is measured. It now stands still then.
-- **Reports alias with ticks. This remains.** The backlog's age includes the wait for a tick, 0 to 100 ms, and the phase between ticks and reports can stand for many seconds. The controller takes 20 to 50 ms of that for a queue, and the drain rate, which is only its own rate, for the capacity. The job then falls to a quarter of the capacity or less. The age should count from the first tick that a region lacks.
+- **The probe overshoots.** The capacity keeps growing during the 0.7 s for which a queue must last before it is measured.
+- **Reports alias with ticks.** The backlog's age includes the wait for a tick, 0 to 100 ms, and the phase between ticks and reports can stand for many seconds. The controller takes 20 to 50 ms of that for a queue, and the drain rate, which is only its own rate, for the capacity. The job then falls to a quarter of the capacity or less. The age should count from the first tick that a region lacks.
 
 | variant | runs within all limits | over the lag limit | under the rate limit |
 | --- | --- | --- | --- |
 | Before | 8 | 12 | 7 |
-| **No growth during a queue** | 15 | 4 | 7 |
+| No growth during a queue | 15 | 4 | 7 |
 | And a queue counts only from 50 ms over its target | 3 | 21 | 0 |
 | And any shorter one restarts the probe | 5 | 19 | 1 |
+
+**None is adopted.** The second variant is better here, but a paced feed then stays throttled after an overload in `FlowControlTest`. The controller is unchanged, and the test still passes only by its seed.

@@ -51,6 +51,9 @@ The set-up is that of [lease-renewals](lease-renewals.md#measurement); the trial
 | Search p50; p99 | 9.2, 9.2, 9.5; 28, 26, 27 | 9.2, 9.2, 9.0; 29, 29, 29 |
 | Cores of all nodes | 15.1, 15.7, 15.7 | 16.5, 17.3, 15.7 |
 
+The final rule also demands an average of 15,000 writes/s, and was not timed again. Without that condition, every large bulk at a low rate got an earlier tick. That regime was not measured, and it shifted two tests of the
+low-priority limit past their bounds, which showed [how fragile that controller is](admission-classes.md#the-controller-on-other-seeds).
+
 So 20 ms of lag cost about 6% more CPU time. **The cost to searches at their peak is not measured:** a cached response lasts one tick, and 2,000 searches/s hardly repeat within one. If they lose over 5% there, this should be reverted.
 
 Tolerances that counted ticks would have shrunk by 2.5. `PointDistance` now awaits a shard for 2 s of the point's progress, and a replica keeps each tick for 24 more instead of 16.

@@ -722,6 +722,7 @@ The [run at full size](../time-profile.md) precedes every fix after `22a1fb9e`.
 | [1890](1890-documented-prometheus-job-gets-401.md) | fixed | promise | The manual's Prometheus job gets 401 from service discovery. | none |
 | [1891](1891-load-swaps-numbered-columns.md) | fixed | wrong | Caused by the fix of 1820: `load` swaps columns below a reordered header whose names are numbers. | DocumentReaderTest |
 | [1900](1900-expired-write-without-epoll.md) | fixed | loss | Without epoll, as on ARM, a write whose `timeout` has passed at a paused gateway overwrites a later one. | HttpServerTest |
+| [1901](1901-lease-after-disconnect.md) | fixed | loss | A write whose client disconnects while the gateway parses it replaces a later write. | WriteLeaseTest |
 | [1960](1960-revoked-relay-stalls-backfill.md) | fixed | stall | With TLS, a revoked relay that keeps running stalls its region's backfill after a restore. | TransportTlsTest |
 | [2000](2000-linked-segment-shares-caches.md) | fixed | wrong | Never released: after a linked rebuild, two generations on one node share field lengths and access paths. | `rebuild_linked_segment_uses_old_lengths`, LinkedSegmentSearchTest |
 

@@ -147,9 +147,6 @@ public final class LowPriorityLimit {
             double drainRate = Math.clamp(queue.drainRate(), minimumRate, maxCapacity);
             capacity += (UTILIZATION * drainRate - capacity) * Math.min(1, elapsed / TRACKING_SECONDS);
             return;
-        } else {
-            // Growth until the queue can be measured would lengthen it several times.
-            return;
         }
         double probeRate = searchRatio < 1 ? 0 : Math.pow((updateTime - congestionTime) / PROBE_SECONDS, 2);
         double growthRate =

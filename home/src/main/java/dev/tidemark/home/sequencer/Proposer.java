@@ -62,12 +62,6 @@ public final class Proposer {
     /** A batch of this size compresses well enough, and is sealed after half of the batch interval. */
     private static final int EARLY_BATCH_RECORD_COUNT = 100;
 
-    /** This many records share the fixed cost of a tick well enough, and get one after a fifth of the tick interval. See journal/tick-interval.md. */
-    private static final int EARLY_TICK_RECORD_COUNT = 500;
-
-    /** Bounds the rate of the ticks that clients request, each of which costs every replica a reader. */
-    private static final int MAX_REQUESTED_TICKS_PER_INTERVAL = 10;
-
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1_024;
 
     /** One Raft entry. Without records it is a barrier. */
@@ -92,6 +86,7 @@ public final class Proposer {
     private final Runnable onLeadershipLost;
     private final Duration maxBatchInterval;
     private final long tickIntervalNanos;
+    private final TickSchedule tickSchedule;
     private final Timer encodeLatency;
     private final CompletableFuture<@Nullable Void> epochCommitted;
     private final Deque<Proposal> unappended = new ArrayDeque<>();
@@ -106,10 +101,8 @@ public final class Proposer {
     private long nextSeqNo;
     private long appendedSeqNo;
     private long sealNanos;
-    private long tickNanos;
     private EventLoop.@Nullable Timer sealTimer;
     private long sealDeadlineNanos;
-    private boolean tickRequested;
     private boolean stopped;
 
     /**
@@ -124,6 +117,7 @@ public final class Proposer {
         this.onLeadershipLost = onLeadershipLost;
         maxBatchInterval = term.settings().get(HomeSettings.BATCH_INTERVAL);
         tickIntervalNanos = term.settings().get(CoreSettings.TICK_INTERVAL).toNanos();
+        tickSchedule = new TickSchedule(tickIntervalNanos);
         encodeLatency = term.createStageTimer("encode");
         catalog = applied.catalog();
         tick = applied.tick();
@@ -247,6 +241,7 @@ public final class Proposer {
         loop.checkInEventLoop();
         addRecord(record);
 
+        tickSchedule.recordWrite();
         open.recordBytes += recordBytes;
         open.cost += cost;
         if (open.recordBytes >= FULL_BATCH_BYTES) {
@@ -325,7 +320,7 @@ public final class Proposer {
     public void requestTick() {
         loop.checkInEventLoop();
         if (!stopped && hasRecordsAfterTick()) {
-            tickRequested = true;
+            tickSchedule.requestTick();
             scheduleSeal(computeTickDeadlineNanos());
         }
     }
@@ -375,11 +370,7 @@ public final class Proposer {
     }
 
     private long computeTickDeadlineNanos() {
-        if (tickRequested) {
-            return tickNanos + tickIntervalNanos / MAX_REQUESTED_TICKS_PER_INTERVAL;
-        }
-        return tickNanos
-                + (nextSeqNo - tick.seqNo() > EARLY_TICK_RECORD_COUNT ? tickIntervalNanos / 5 : tickIntervalNanos);
+        return tickSchedule.computeDeadlineNanos(nextSeqNo - tick.seqNo());
     }
 
     private void scheduleSeal(long deadlineNanos) {
@@ -410,8 +401,7 @@ public final class Proposer {
         sealNanos = loop.getNanoTime();
         if (withTick) {
             tick = new Tick(nextSeqNo, tick.number() + 1, catalog.seqNo());
-            tickNanos = sealNanos;
-            tickRequested = false;
+            tickSchedule.recordTick(sealNanos);
             addRecord(tick);
             nextTickProposal.complete(open);
             nextTickProposal = new CompletableFuture<>();

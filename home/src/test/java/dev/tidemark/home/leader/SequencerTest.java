@@ -220,7 +220,7 @@ class SequencerTest {
         }
         home.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(40L, 51L);
+        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(38L, 51L);
     }
 
     @Test

@@ -125,7 +125,9 @@ final class LeaseIssuer {
         if (sample != null) {
             knownSeqNosByNanoTime.put(loop.getNanoTime(), sample.timestamp().seqNo());
         }
-        knownSeqNosByNanoTime.headMap(nowNanos - WriteLease.GRACE_PERIOD.toNanos()).clear();
+        knownSeqNosByNanoTime
+                .headMap(nowNanos - WriteLease.GRACE_PERIOD.toNanos())
+                .clear();
         if (sample == null || !mayRenewLeases()) {
             var _ = reviewRequests(authorizationsByRequestNumber.keySet());
             return;
