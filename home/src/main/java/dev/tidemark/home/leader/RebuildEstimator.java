@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.mapping.AffectedFields;
+import dev.tidemark.mapping.Schema;
 import dev.tidemark.protocol.home.EstimateRebuildRequest;
 import dev.tidemark.protocol.home.EstimateRebuildRequest.Method;
 import dev.tidemark.protocol.home.EstimateRebuildRequest.RegionEstimate;
@@ -94,7 +95,11 @@ final class RebuildEstimator {
         }
         AffectedFields fields =
                 previous.equals(next) ? AffectedFields.ALL : AffectedFields.compareLayouts(previous, next);
-        if (fields.containsAll()) {
+        Schema schema = Schema.of(next);
+        boolean keepsOrder = Schema.of(previous).getIndexSort().equals(schema.getIndexSort())
+                && schema.getSortKeys().stream()
+                        .noneMatch(key -> fields.containsField(key.field().getName()));
+        if (fields.containsAll() || !keepsOrder) {
             return Method.REINDEX_ALL;
         }
         return fields.requiresParsing() ? Method.REINDEX_FIELDS : Method.COPY;

@@ -172,6 +172,10 @@ class RebuildTest {
                         .get("eu")
                         .method())
                 .isEqualTo(Method.REINDEX_FIELDS);
+        assertThat(estimateRebuild("{'settings':{'sort.field':'p'},'mappings':{'properties':{'p':{'type':'long'}}}}")
+                        .get("eu")
+                        .method())
+                .isEqualTo(Method.REINDEX_ALL);
         assertThat(estimateRebuild("{}").get("eu").method()).isEqualTo(Method.REINDEX_ALL);
         assertFailure(home.send(new GetRebuildRequest(INDEX_NAME)), 404);
     }

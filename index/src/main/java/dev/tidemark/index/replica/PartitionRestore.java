@@ -27,6 +27,11 @@ final class PartitionRestore {
     private long minimumSeqNo;
     private boolean prefersCopy;
 
+    /** The read point at the end of the last pause, during which the replica retained no log. */
+    private long resumeSeqNo;
+
+    private boolean gapPrecedesResume;
+
     /** Never cleared, because two replicas that returned to their partitions in turn would each yield the backfill to the other. */
     private boolean lacksSource;
 
@@ -45,8 +50,10 @@ final class PartitionRestore {
                 && region.findPartitionedGeneration(shard).isPresent();
     }
 
-    void recordGap() {
+    /** The relays have kept the log since the last pause, so a gap before its end leaves the later partitions usable. */
+    void recordGap(long appliedSeqNo) {
         prefersCopy = true;
+        gapPrecedesResume = appliedSeqNo < resumeSeqNo;
     }
 
     /** Returns whether newer partitions may replace those from before a gap, of which only home has the tombstones. */
@@ -54,9 +61,11 @@ final class PartitionRestore {
         return restartCount++ < MAX_RESTART_COUNT;
     }
 
-    /** The replica cannot replay from before {@code replayableSeqNo}. Returns nothing if the caller must try again later. */
+    /** The replica can replay from {@code replayableSeqNo}. Returns nothing if the caller must try again later. */
     Optional<PartitionCollector> openCollector(long replayableSeqNo, Consumer<Commit> onAssembled) {
-        minimumSeqNo = Math.max(replayableSeqNo, factory.generation().beginSeqNo());
+        minimumSeqNo = Math.max(
+                gapPrecedesResume ? resumeSeqNo : replayableSeqNo,
+                factory.generation().beginSeqNo());
         PartitionCollector.Target target = new PartitionCollector.Target(
                 shard,
                 factory.getRange(),
@@ -73,6 +82,9 @@ final class PartitionRestore {
         // The old replicas of a region that replays the log become sources once they reach the new generation.
         boolean awaitsReplay = !idle && region.getPointSeqNo() < minimumSeqNo;
         collector.updateCollection(paused || awaitsReplay || region.awaitsActiveGeneration(shard));
+        if (paused) {
+            resumeSeqNo = region.getPointSeqNo();
+        }
         if (collector.isAssembling()) {
             return true;
         }

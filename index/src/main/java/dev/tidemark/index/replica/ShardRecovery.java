@@ -171,14 +171,16 @@ final class ShardRecovery implements ShardApplier.Owner {
             applier.setPaused(lacksSpace && applier.getBackfill() != null);
         }
         if (phase instanceof Collecting(PartitionCollector collector)) {
-            boolean hasCopySource =
-                    !listCopySources(new RecoveryPlanner(region, shard)).isEmpty();
-            if (!partitionRestore.reviseCollection(region, collector, paused, idle, hasCopySource)) {
+            if (!partitionRestore.reviseCollection(region, collector, paused, idle, hasCopySource(region))) {
                 collector.close();
                 enterWaiting();
             }
         } else if (paused) {
             findBackfill().ifPresent(backfill -> backfill.setWindowSize(0));
+            // Only a collector keeps the partitions from before a restart.
+            if (!lacksSpace && phase instanceof Waiting && canCollectPartitions(region)) {
+                tryCollectPartitions();
+            }
         } else if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos, budget);
         } else if (phase instanceof Copying(CommitCopy copy)) {
@@ -356,7 +358,7 @@ final class ShardRecovery implements ShardApplier.Owner {
 
     private void suspendApplier(ShardApplier applier, long gapEndSeqNo) {
         restoring = true;
-        partitionRestore.recordGap();
+        partitionRestore.recordGap(applier.getPosition().seqNo());
         // A subscription that began before a record in the writer could end exact at a tick before that record.
         resumeSeqNo = Math.max(resumeSeqNo, Math.max(gapEndSeqNo, applier.getDispatchedSeqNo()));
         minimumSourceSeqNo = Math.max(minimumSourceSeqNo, gapEndSeqNo);
@@ -413,6 +415,16 @@ final class ShardRecovery implements ShardApplier.Owner {
         } else if (now - nextCopyNanos >= 0) {
             findPrefetchSource(planner).ifPresent(peer -> startCopy(peer, true));
         }
+    }
+
+    private boolean canCollectPartitions(RegionSnapshot region) {
+        return !restoreDisabled
+                && region.isRestoredHere(shard)
+                && partitionRestore.isApplicable(region, hasCopySource(region));
+    }
+
+    private boolean hasCopySource(RegionSnapshot region) {
+        return !listCopySources(new RecoveryPlanner(region, shard)).isEmpty();
     }
 
     /** Returns false if the replica has files, from which it continues instead. */

@@ -245,6 +245,31 @@ class PartitionRebuildTest extends RecoveryFixture {
     }
 
     @Test
+    void nodeThatRestartsDuringAPauseKeepsItsPartitions() throws IOException {
+        stopWrites();
+        pauseAfterSomePartitions();
+        region.startNode("c", region.crashNode("c"));
+        region.simulation.runFor(Duration.ofSeconds(130));
+        region.home.setRebuildPaused(false);
+        awaitCompletion("c");
+
+        assertThat(countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(countDocuments());
+    }
+
+    @Test
+    void pausePastRetentionRepeatsOnlyTheEarlierPartitions() {
+        pauseAfterSomePartitions();
+        region.simulation.runFor(Duration.ofSeconds(10));
+        stopWrites();
+        long expiredCount = countBuiltDocuments("a") + countBuiltDocuments("b");
+        region.home.setRebuildPaused(false);
+        awaitCompletion("c");
+
+        assertThat(countBuiltDocuments("a") + countBuiltDocuments("b")).isEqualTo(expiredCount + countDocuments());
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
     void abortDeletesThePartitionsOnEveryNode() {
         beginRebuild(ON_NODE_C);
         region.awaitCondition("partitions", () -> getStatus("c").documentsDone() > 100);
@@ -272,6 +297,13 @@ class PartitionRebuildTest extends RecoveryFixture {
                 Files.write(file, bytes);
             }
         }
+    }
+
+    private void pauseAfterSomePartitions() {
+        beginRebuild(ON_NODE_C);
+        region.awaitCondition("partitions", () -> getStatus("c").documentsDone() > 100);
+        region.home.setRebuildPaused(true);
+        region.simulation.runFor(Duration.ofSeconds(3));
     }
 
     private void stopWrites() {
