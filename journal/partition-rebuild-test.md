@@ -23,7 +23,7 @@ The random definitions changed analyzers, norms, `copy_to`, multi-fields, numeri
 | After a pause that outlasts the channel's retention, a replica completes and assembles its partitions, only then meets the gap, and builds all of them again. | `ef544676` | Two expired partitions caused four current ones to be discarded. The answers were right. | Short pauses caused no gap. |
 | A dry run reports the method `copy` for a new index sort, although the builder then indexes every field. | `ef544676` | One request | An unchanged definition gave `reindex_all`. |
 
-`7b40b505` addresses the three smaller defects.
+`7b40b505` addresses the three smaller defects. With it, 11 of 11 partitions remained after the restart, and the dry run gave `reindex_all`. The long pause was not run again.
 
 Bug 2000 was found by a search for the uses of a segment's id, after reading that a linked segment keeps it. Its other half, a point in time that reads the new generation's columns,
 did not show in two runs on processes; `LinkedSegmentSearchTest` shows it.
@@ -44,7 +44,7 @@ Once, a move deleted an old replica while its node was linking the files. The no
 | `ef544676` | An index of 32 documents, without writes, from 1 to 24, 7 and 1 shards; then with every document deleted | Equal |
 | `ef544676` | The only replica of an old shard stopped from before the start | The backfill from home began after 30 s, and the result was equal. |
 | `ef544676` | Two indexes written by 0.5.0, a rolling upgrade, and seven rebuilds, some by links | Equal, but for bug 2000 |
-| `824c3c51` | Two chains of about 30 rebuilds of one shard, most by links, with 15 rollbacks, and a node killed in 8 of them | Equal |
+| `824c3c51` | Two chains of about 30 rebuilds of one shard, most by links, with 16 rollbacks, and a node killed at least 8 times | Equal |
 | `824c3c51` | Two regions and three copies, mostly with links: pauses, an abort, a node killed or emptied, the region killed, and its rollback | Equal in both regions after each of the 6 rebuilds |
 
 ## Not tried
