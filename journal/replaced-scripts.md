@@ -47,7 +47,7 @@ CI ran six of them, each on a cluster of its own. It now runs all. The last two 
 
 - Where a script accepted either status 400 or a right answer, its port demands the one that the product gives.
 - Five scripts asked OpenSearch for the expected result. Their ports have it as a constant, from the bug's entry or from the rules of the case.
-- The ports have no `--control`, and none was run against a build that has its bug. A second reader [compared 13 of them](test-changes.md#a-second-reading-of-the-changes-since-050).
+- The ports have no `--control`, and none was run against a build that has its bug. A second reader [has compared them](test-changes.md#a-second-reading-of-the-changes-since-050).
 
 | script | Java test and method |
 | --- | --- |

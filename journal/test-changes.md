@@ -1204,7 +1204,7 @@ The eight later windows had 1,400 to 1,800 before that change, and 1,600 each af
 
 ## A second reading of the changes since 0.5.0
 
-2027-01-10. An independent model reader, which wrote none of the changes, read the diff of every changed or deleted test from `2679589d` to `ef544676`.
+2027-01-10. An independent model reader, which wrote none of the changes, read the diff of every changed or deleted test from `2679589d` to `e6ff13c6`.
 
 **The old `CutoverChecker` was wrong.** `docs/architecture.md` lets the point pass a shard when another index "has been deleted", and I8 lets a lost shard fail its reads. `deletion_tick.pml` asserts only that the cutover precedes the deletion,
 and lets a relay skip any tick that no replica holds. No document demands the deletion's own catalog, and the index answers 503 at either tick, so no search mixes generations.
@@ -1224,9 +1224,12 @@ Neither checker tells a lost shard from a late one, and the new one has that gap
 | `ReadChecker` | It accepts status 429 only in the new seeds that overload a region. |
 | `RebuildRecoveryTest`, `RebuildIT`, `RebuildTest`, the simulation's seeds, three scripts of rebuilds | As strict. Those that slowed a local rebuild by small chunks now use small partitions. The expected `eta_ms` includes the replay. |
 | `CatalogRecoveryTest`, `RestoredRevocationTest`, `ScriptedUpdateTest`, `HttpServerTest`, `TestCluster`, `StoredClusterIT` | Stricter |
-| 13 of the 34 ported scripts: the six `security_` ones, the four of `FlushedSegmentCases`, both of `_delete_by_query`, and `writes_repeated_parameter_ends_leaders` | As strict, with the same documents and requests. The other 21 were not compared. |
+| The 34 scripts in [Ports to one cluster](replaced-scripts.md#ports-to-one-cluster) | As strict, with the same triggers. The constants that replace OpenSearch's answers were not compared with OpenSearch. |
+| `SequencerTest` | **Was weaker, partly restored.** The tick rate under load has changed, and its case no longer covered the early tick below 15,000 writes/s. A new case does. The range of 38 to 51 ticks is wider than that of 19 to 21. |
+| `write_resend.pml`, `BuildEquivalenceTest`, `Scenario` | Stricter: an abandoned write may still be transmitted, the generations share one cache, and some seeds tick every 20 ms. |
+| `TextOperatorTest` | New. With the index sort by price, which one new seed in four selects, it uses no combined postings and fails its check of coverage. |
 | `bin/test`, `.ci/run` | As strict. The logs of one full run name every class that ends in `Test`, and both linters and the models ran. Each job's exit code counts. A pattern that matches no class would pass silently. |
 | The benchmark | Not easier by default. Documents, searches and the mix of writes are unchanged, and ranks beyond 2^20 have the same distribution, but other draws. `--generated-store` omits a large store's disk reads, and `--send-timeout` and `--reconnect` allow failures, so their results do not compare with those of 0.5.0. |
 
-The same reader then read the changes of the search path. It found that a linked segment keeps the id of the old generation's segment, which two caches took for unique.
-It found no other wrong answer, also in 7,200 random searches, each repeated on three threads, with deep queries, rescoring, long lists of terms, cached aggregations and expired ticks. Nested fields, collapsing and mixed versions were only read.
+The same reader then read the changes of the search path. It found that a linked segment keeps the id of the old generation's segment, which two caches took for unique ([bug 2000](bugs/2000-linked-segment-shares-caches.md)).
+It found no other wrong answer, also in 14,400 random searches, each repeated on three threads, with deep queries, rescoring, long lists of terms, cached aggregations and expired ticks. Nested fields, collapsing and mixed versions were only read.

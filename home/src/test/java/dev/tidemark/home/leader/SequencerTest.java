@@ -36,6 +36,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -209,18 +210,20 @@ class SequencerTest {
                 .isEqualTo(home.getApplied().tick().seqNo());
     }
 
-    @Test
-    void ticksUpToFiveTimesPerIntervalUnderLoad() {
+    /** The rates are 14,000 and 30,000 writes/s. */
+    @ParameterizedTest
+    @CsvSource({"70, 13, 15", "150, 38, 51"})
+    void ticksUpToFiveTimesPerIntervalUnderLoad(int bulkSize, long minTickCount, long maxTickCount) {
         SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "100000"));
         home.createIndex(INDEX_NAME, "");
         long firstNumber = home.getApplied().tick().number();
         for (int step = 0; step < 200; step++) {
-            home.send(new WriteRequest(Collections.nCopies(150, createIndexWrite("a", "{}"))));
+            home.send(new WriteRequest(Collections.nCopies(bulkSize, createIndexWrite("a", "{}"))));
             home.simulation.runFor(Duration.ofMillis(5));
         }
         home.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(38L, 51L);
+        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(minTickCount, maxTickCount);
     }
 
     @Test
