@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class PostingRows {
     private static final int BATCH_SIZE = 512;
 
-    /** Searches that read too few rows to pay for a refresh get one once they have together read this multiple of its cost. */
+    /** Looking this many changes up costs about as much as reading one row from the table. */
+    private static final int CHANGES_PER_READ = 3;
+
+    /** Searches that read too few rows to pay for a refresh get one once they have together missed this multiple of its cost. */
     private static final int AMORTIZATION_RATIO = 2;
 
     /** {@code position} is null before the first refresh, and during each. Instances are compared by identity. */
@@ -37,12 +40,31 @@ public final class PostingRows {
     private final MemorySegment words;
     private final AtomicReference<State> state = new AtomicReference<>(new State(null));
 
-    /** The rows that searches have read from the table since the last refresh. A race can only shift the next one. */
-    private int missedReadCount;
+    // The reads that a copy that every search refreshes would have saved since the last refresh, and the position of
+    // the last search.
+    // A race can only shift the next refresh.
+    private long missedSaving;
+    private long lastChangeCount;
 
     PostingRows(PostingArray postings, SegmentAllocator allocator) {
         this.postings = postings;
         words = allocator.allocate((long) postings.getSize() * Long.BYTES);
+    }
+
+    /** Estimates the time to advance the copy to {@code column}, in reads of the table. It is the number of postings if the log cannot serve. */
+    public long estimateRefreshCost(ColumnVersion column) {
+        return estimateRefreshCost(Objects.requireNonNull(state.get()).position, column.getPosition());
+    }
+
+    private long estimateRefreshCost(ChangeLog.@Nullable Position source, ChangeLog.@Nullable Position target) {
+        if (source == null
+                || target == null
+                || !source.log().equals(target.log())
+                || source.number() > target.number()) {
+            return postings.getSize();
+        }
+        long cost = Math.ceilDiv(target.changeCount() - source.changeCount(), CHANGES_PER_READ);
+        return cost == 0 || source.hasLaterChanges() ? Math.min(cost, postings.getSize()) : postings.getSize();
     }
 
     /** Returns whether the copy now holds {@code column}, of which the caller expects to read {@code readCount} rows. */
@@ -54,17 +76,15 @@ public final class PostingRows {
         if (source == target || current == REFRESHING || target == null) {
             return source == target && target != null;
         }
-        long changeCount = source == null || source.log() != target.log()
-                ? Long.MAX_VALUE
-                : target.changeCount() - source.changeCount();
-        if (changeCount < 0) {
+        if (source != null && source.log() == target.log() && source.number() > target.number()) {
             return false;
         }
-        // Looking a change up costs about as much as reading a row from the table.
-        boolean incremental = source != null && changeCount < postings.getSize() && source.hasLaterChanges();
-        long cost = incremental ? changeCount : postings.getSize();
-        missedReadCount += readCount;
-        if ((readCount < cost && missedReadCount < AMORTIZATION_RATIO * cost)
+        long cost = estimateRefreshCost(source, target);
+        boolean incremental = cost < postings.getSize();
+        long upkeepCost = Math.max(0, target.changeCount() - lastChangeCount) / CHANGES_PER_READ;
+        lastChangeCount = target.changeCount();
+        missedSaving = Math.max(0, missedSaving + readCount - upkeepCost);
+        if ((readCount < cost && missedSaving < AMORTIZATION_RATIO * cost)
                 || !state.compareAndSet(current, REFRESHING)) {
             return false;
         }
@@ -73,7 +93,7 @@ public final class PostingRows {
             if (source == null || !incremental || !tryApplyChanges(source, target, column)) {
                 copyAllRows(column);
             }
-            missedReadCount = 0;
+            missedSaving = 0;
             result = target;
         } finally {
             state.set(new State(result));

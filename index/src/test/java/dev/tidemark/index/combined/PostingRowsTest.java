@@ -93,7 +93,7 @@ class PostingRowsTest {
         applyTick(400);
         ColumnVersion second = applyTick(400);
         assertThat(checkWords(second)).isFalse();
-        assertThat(rows.tryRefresh(second, 800) && checkWords(second))
+        assertThat(rows.tryRefresh(second, 300) && checkWords(second))
                 .as("from the log")
                 .isTrue();
         assertThat(rows.tryRefresh(first, docIds.length) || checkWords(first))

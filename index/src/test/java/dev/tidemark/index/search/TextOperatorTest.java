@@ -52,7 +52,7 @@ class TextOperatorTest {
     private static final int SEARCHES_PER_TICK = Integer.getInteger("searchCount", 150);
 
     /** A term with up to this many postings is rare, so that a search combines its lists. */
-    private static final int MIN_COPY_ROW_COUNT = 16;
+    private static final int MIN_COPY_ROW_COUNT = 8;
 
     private record Tick(ShardView view, ShardView reference) {}
 

@@ -276,6 +276,10 @@ final class RowMatcher extends Matcher {
         return product;
     }
 
+    ColumnVersion getFirstColumn() {
+        return rows.columns().getFirst();
+    }
+
     boolean testsOnlyFirstColumn() {
         return clauses.stream()
                 .allMatch(clause -> clause.conditions().getFirst().field().columnIndex() == 0);

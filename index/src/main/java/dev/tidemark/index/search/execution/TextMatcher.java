@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.combined.PostingArray;
+import dev.tidemark.index.combined.PostingRows;
 import dev.tidemark.index.search.execution.SegmentText.Term;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -175,13 +176,13 @@ final class TextMatcher extends Matcher {
         return getCost() * readRatio * estimateCandidateNanos();
     }
 
-    /** Estimates the share of the postings of {@code scan} whose rows are needed. */
-    private double estimatePassRatio(Scan scan) {
+    /** Estimates the share of the postings whose rows are needed. */
+    private double estimatePassRatio() {
         if (text.shape.minTermCount() > 1) {
             int maxDoc = range.segment().getMaxDoc();
             return estimateSelectivity(maxDoc) * maxDoc / getCost();
         }
-        return minScore > 0 && scan.list.equals(scan.term.getUnion()) ? PRUNED_PASS_RATIO : 1;
+        return minScore > 0 ? PRUNED_PASS_RATIO : 1;
     }
 
     @Override
@@ -189,9 +190,11 @@ final class TextMatcher extends Matcher {
         double tableRatio = rows.testsOnlyFirstColumn() ? 0 : rows.estimateFirstColumnSelectivity();
         double readCount = 0;
         for (Scan scan : scans) {
-            readCount += scan.list.getSize()
-                    * estimatePassRatio(scan)
-                    * (scan.list.findRows() == null || text.shape.minTermCount() > 1 ? 1 : tableRatio);
+            PostingRows copy = text.shape.minTermCount() > 1 ? null : scan.list.findRows();
+            double tableCount = scan.list.getSize() * estimatePassRatio();
+            readCount += copy == null
+                    ? tableCount
+                    : Math.min(tableCount, copy.estimateRefreshCost(rows.getFirstColumn()) + tableCount * tableRatio);
         }
         return estimateCandidateNanos() + readCount / getCost() * Costs.ROW_READ_NANOS;
     }
@@ -208,7 +211,7 @@ final class TextMatcher extends Matcher {
         for (int i = 0; filter != null && i < scans.size(); i++) {
             Scan scan = scans.reversed().get(i);
             filtersRows |=
-                    getLeads().get(i).tryRefreshRows(filter, scan.list.getSize() * readRatio * estimatePassRatio(scan));
+                    getLeads().get(i).tryRefreshRows(filter, scan.list.getSize() * readRatio * estimatePassRatio());
         }
         for (int i = 0; filtersRows && i < leads.size(); i++) {
             leads.get(i).rowFilter = filter;
