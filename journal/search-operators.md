@@ -5,8 +5,8 @@ writes was 5 times as fast as 0.5.0 on `facets`, and 2.5 times on `text_and`. Th
 3.3 and 1.8 times on 80 million listings, and writes at most a fifth more expensive.
 
 **The gate failed: `facets` became 2.4 times as fast, and `text_and` 1.25 times,** on 40 million and without writes. The mix became
-1.5 times as fast. The operators stay, since they gain that much where a node's searches outnumber its changes. [Under many
-changes per search](#under-writes), only the facets gain, and scored text is a tenth slower.
+1.5 times as fast. The operators stay, since the mix still gains 1.25 under two changes per search. [Under ten times
+as many](#under-writes), only the facets gain, and scored text is a tenth slower.
 
 ## Method
 
@@ -46,17 +46,18 @@ those 100 s, so the cost of building the postings again is not in that figure. A
 They gained nothing, and the paths grew from 188 to 491 bytes per listing. So only segments from 4 million documents get combined
 postings. Without them, `facets` gained 1.25 there.
 
-The reduced shard of 20 million took 21 deletions per search, which change the rows as prices do. That is ten times the ratio of a node
-with 10,000 searches/s, but the sample repeats its words more often than real traffic does.
+The reduced shard of 20 million took deletions, which change the rows as prices do. A node with 10,000 searches/s has about 2 changes per
+search in such a segment, but the sample repeats its words more often than real traffic does.
 
-| times as fast, under 21 changes per search | mix | facets | text_and | text_or | function_score | text_sorted |
+| times as fast, with deletions | mix | facets | text_and | text_or | function_score | text_sorted |
 | --- | --- | --- | --- | --- | --- | --- |
-| First refresh rule | 1.00 | 1.59 | 0.89 | 0.88 | 0.86 | 0.99 |
-| Second rule | 1.02 | 1.62 | 0.91 | 0.92 | 0.89 | 0.99 |
+| 21 per search, first refresh rule | 1.00 | 1.59 | 0.89 | 0.88 | 0.86 | 0.99 |
+| 21 per search, second rule | 1.02 | 1.62 | 0.91 | 0.92 | 0.89 | 0.99 |
+| 2.1 per search, second rule | 1.25 | 1.99 | 1.08 | 1.16 | 1.05 | 1.22 |
 
 The first rule refreshed a list once its missed reads had paid for that, although the next search needed another refresh. And the planner
 let a term lead as if its rows were current. Now a list counts only the savings beyond its upkeep, and the planner includes the refresh.
-**Scored text is still about a tenth slower at this rate.** The cause was not profiled. A likely one is that counting a term's live
+**Scored text is still about a tenth slower at 21 per search.** The cause was not profiled. A likely one is that counting a term's live
 documents after deletions reads its list in the files, which the tree then finds in the processor's cache.
 
 ## Design
