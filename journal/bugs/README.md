@@ -29,7 +29,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 - No independent tester has tried the fixes of 0.6.0 for 501, 923, 1290, 1591, 1602, 1721 and 1960. Those of 501 and 1721 have not run on real processes.
 - These have only a unit test or a simulation: 303, 1522, 1524, 1802 and 1891. The fix of 1840 has run on real processes only with intact disks. The tests of 960, 1573 and 1701 were never seen to fail without their fixes.
 - The simulation has no fault for the gateway as a witness, or for 1840 and 1841. The model of 1560 was changed after the code, and none was changed for 1590, 1632, 1801, 1840 or 1841.
-- No stored cluster has `holdsWrites`, `mergedChanges`, the marker of 964 or the origin `inexact_put`.
+- No stored cluster has `holdsWrites`, `mergedChanges` or the marker of 964.
 
 **What is left to try.** Each bug's entry has the design.
 

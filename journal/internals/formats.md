@@ -37,7 +37,7 @@ of a document's version marks such a byte.  Before cluster version 0.4, the code
 | --- | --- | --- |
 | 0 | `_version`, from the last write | None |
 | 1 | None | None |
-| 2, 3, 4 | From the last write, an earlier put, an earlier delete | Its distance below `_version`: one byte up to 127 |
+| 2 to 6 | From the last write, an earlier put, an earlier delete, a lost delete (from 0.5), an inexact put (from 0.6) | Its distance below `_version`: one byte up to 127 |
 
 From cluster version 0.4 on, an attribute update is a record of kind 5, and a metadata row of type 3. Both have the distance to `contentSeqNo` and a patch
 (`AttributePatchCodec`): for each field its name, its rank among the source's scalar values, its JSON literal, and which dots of the name are inside a key, if any is. A backfill chunk has only
@@ -109,7 +109,13 @@ Without the variable, the test says so and starts from the current build. `bin/t
 They are those of a killed cluster, with a backup: documents of the main field types, tombstones, a source dictionary, a second
 generation, and writes that only the logs hold. The test compares every document, restores the backup, and fails if a node
 replaces a file from its peers. `stored-cluster-0.3.0-2.zip` adds the components that raised no version: write receipts, `IndexMetadata.changes`,
-and, in the backup of a second cluster, a missed rollback and an interrupted cutover. `stored-cluster-4.zip` adds external versions and a deleted index. The two archives `stored-cluster-0.5.0-2*` are from the released build of 0.5.0, and the other two of that version from an earlier one. The catalog holds the ports, so it needs ports 9728 to 9736 on loopback.
+and, in the backup of a second cluster, a missed rollback and an interrupted cutover. `stored-cluster-4.zip` adds external versions and a deleted index. The two archives `stored-cluster-0.5.0-2*` are from the released build of 0.5.0, and the other two of that version from an earlier one.
+
+`stored-cluster-0.6.0.zip` adds catalog format 6, built segments, linked postings files, the origin `inexact_put`, and `pausedRegions` in the backup of the second cluster.
+Only it has a `strictGenerationNumber` other than 0. The value depends on whether the writer's later rebuild begins before the leader releases the retained generation.
+No archive has `rangeMarks` in `commit.state`, a directory `index/partitions-*`, or `unindexed_document_error`: the writer kills no node during a build.
+
+The catalog holds the ports, so it needs ports 9728 to 9736 on loopback.
 
 If it fails, a change has made existing files unreadable. Make the change read them, and never replace a released archive. For a new format, add a name to the
 test, make it `StoredCluster.CURRENT_ARCHIVE`, and write it:

@@ -21,21 +21,28 @@ final class StoredCluster {
     static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
 
     /** The archive of the formats that this build writes. */
-    static final String CURRENT_ARCHIVE = "stored-cluster-0.5.0-2.zip";
+    static final String CURRENT_ARCHIVE = "stored-cluster-0.6.0.zip";
 
     /** A cluster after a restore and {@code recover}, in the formats that this build writes. */
-    static final String RECOVERED_ARCHIVE = "stored-cluster-0.5.0-2-recovered.zip";
+    static final String RECOVERED_ARCHIVE = "stored-cluster-0.6.0-recovered.zip";
 
     /** The name that the lost history of {@link #RECOVERED_ARCHIVE} has revoked. */
     static final String REVOKED_NODE = "retired-1";
 
     /** The archives with external versions and a retained index. */
-    static final List<String> VERSION_4_ARCHIVES =
-            List.of("stored-cluster-4.zip", "stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
+    static final List<String> VERSION_4_ARCHIVES = List.of(
+            "stored-cluster-4.zip",
+            "stored-cluster-0.4.0.zip",
+            "stored-cluster-0.5.0.zip",
+            "stored-cluster-0.5.0-2.zip",
+            CURRENT_ARCHIVE);
 
     /** The archives with {@link #PRODUCT_INDEX}. */
-    static final List<String> PRODUCT_ARCHIVES =
-            List.of("stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", CURRENT_ARCHIVE);
+    static final List<String> PRODUCT_ARCHIVES = List.of(
+            "stored-cluster-0.4.0.zip", "stored-cluster-0.5.0.zip", "stored-cluster-0.5.0-2.zip", CURRENT_ARCHIVE);
+
+    /** The archives with {@link #LINKED_INDEX} and {@link #PAUSED_INDEX}. */
+    static final List<String> VERSION_6_ARCHIVES = List.of(CURRENT_ARCHIVE);
 
     static final String BACKUP_DIRECTORY = "backup";
 
@@ -45,6 +52,14 @@ final class StoredCluster {
     static final String REMOTE_REGION = "us-west";
     static final String ROLLED_BACK_INDEX = "rolled-back";
     static final String INTERRUPTED_INDEX = "interrupted";
+
+    /** Its rebuild is paused in {@link #REMOTE_REGION}. */
+    static final String PAUSED_INDEX = "paused";
+
+    /** Its third generation links the postings files of the second. Its document "inexact" has the origin {@code inexact_put}. */
+    static final String LINKED_INDEX = "linked";
+
+    static final int LINKED_COUNT = 20;
 
     /** Its document has the external version 10, and two later updates. */
     static final String VERSIONED_INDEX = "versioned";

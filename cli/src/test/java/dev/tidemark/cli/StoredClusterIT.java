@@ -52,6 +52,7 @@ class StoredClusterIT {
                 "stored-cluster-4.zip",
                 "stored-cluster-0.4.0.zip",
                 "stored-cluster-0.5.0.zip",
+                "stored-cluster-0.5.0-2.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
@@ -68,6 +69,9 @@ class StoredClusterIT {
             if (StoredCluster.PRODUCT_ARCHIVES.contains(archiveName)) {
                 checkProducts(cluster);
             }
+            if (StoredCluster.VERSION_6_ARCHIVES.contains(archiveName)) {
+                checkLinkedIndex(cluster);
+            }
             checkBackup(cluster.getProcesses());
             checkNoFileWasReplaced(cluster);
             if (StoredCluster.VERSION_4_ARCHIVES.contains(archiveName)) {
@@ -83,10 +87,13 @@ class StoredClusterIT {
                 "stored-cluster-4.zip",
                 "stored-cluster-0.4.0.zip",
                 "stored-cluster-0.5.0.zip",
+                "stored-cluster-0.5.0-2.zip",
                 StoredCluster.CURRENT_ARCHIVE
             })
     void readsTheComponentsThatRaisedNoFormatVersion(String archiveName) throws IOException {
         Path directory = extractArchive(archiveName);
+        // Only these archives have a strictGenerationNumber: generation 1 was still retained at the later rebuild.
+        boolean isVersion6 = StoredCluster.VERSION_6_ARCHIVES.contains(archiveName);
         Catalog catalog = Backup.openBackup(directory.resolve(StoredCluster.TWO_REGION_BACKUP_DIRECTORY))
                 .readCatalog();
         assertThat(requireNonNull(catalog.getIndex(StoredCluster.ROLLED_BACK_INDEX)
@@ -96,7 +103,13 @@ class StoredClusterIT {
         assertThat(requireNonNull(catalog.getIndex(StoredCluster.INTERRUPTED_INDEX)
                                 .rebuild())
                         .fallback())
-                .isEqualTo(new Rebuild.Fallback(2, 0L, 1));
+                .isEqualTo(new Rebuild.Fallback(2, 0L, 1, isVersion6 ? 1 : 0));
+        if (isVersion6) {
+            assertThat(catalog.getIndex(StoredCluster.PAUSED_INDEX)
+                            .getTargetGeneration()
+                            .pausedRegions())
+                    .containsExactly(StoredCluster.REMOTE_REGION);
+        }
 
         Path backupDirectory = directory.resolve(StoredCluster.BACKUP_DIRECTORY);
         catalog = Backup.openBackup(backupDirectory).readCatalog();
@@ -121,7 +134,12 @@ class StoredClusterIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-cluster-0.5.0-recovered.zip", StoredCluster.RECOVERED_ARCHIVE})
+    @ValueSource(
+            strings = {
+                "stored-cluster-0.5.0-recovered.zip",
+                "stored-cluster-0.5.0-2-recovered.zip",
+                StoredCluster.RECOVERED_ARCHIVE
+            })
     void servesARecoveredClusterAndKeepsTheRecordOfItsRecovery(String archiveName) throws IOException {
         Path directory = extractArchive(archiveName);
         Catalog storedCatalog = Backup.openBackup(directory.resolve(StoredCluster.BACKUP_DIRECTORY))
@@ -225,6 +243,20 @@ class StoredClusterIT {
                     .map(JsonNode::toString)
                     .containsExactly(StoredCluster.createProductSource(3, 7));
         }
+    }
+
+    /** The stem "tabl" is only in the new postings file, and "tables" only in the linked one, which also has "description". */
+    private static void checkLinkedIndex(TestCluster cluster) throws IOException {
+        String index = StoredCluster.LINKED_INDEX;
+        cluster.verifyReplicas(index);
+        JsonNode response = cluster.execute(HOME, "POST", "/" + index + "/_count", """
+                {"query": {"bool": {"must_not": {"term": {"title": "tables"}},
+                  "filter": [{"term": {"title": "tabl"}}, {"match_phrase": {"description": "oak legs"}}]}}}""");
+        assertThat(response.required("count").asInt()).isEqualTo(StoredCluster.LINKED_COUNT);
+        // The origin earlier_put would reject this delete, whose version equals the stored external version.
+        JsonNode deletion =
+                cluster.execute(HOME, "DELETE", "/" + index + "/_doc/inexact?version_type=external&version=10", "");
+        assertThat(deletion.required("_version").asLong()).isEqualTo(13);
     }
 
     private static void checkWrites(TestCluster cluster) throws IOException {

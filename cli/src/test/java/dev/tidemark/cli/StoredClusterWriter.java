@@ -50,12 +50,13 @@ class StoredClusterWriter {
             cluster.verifyReplicas(INDEX);
             sendWrites(cluster, StoredCluster.listWritesBeforeRebuild());
             cluster.execute(HOME, "POST", "/" + INDEX + "/_rebuild", StoredCluster.SECOND_LAYOUT);
-            waitForSecondGeneration(cluster, INDEX, HOME);
+            waitForGeneration(cluster, INDEX, HOME, 2);
             sendWrites(cluster, StoredCluster.listWritesBeforeBackup());
             waitFor("a commit with deletions")
                     .ignoreExceptionsInstanceOf(UncheckedIOException.class)
                     .until(() -> StoredCluster.listFiles(directory).stream()
                             .anyMatch(file -> file.toString().matches(".*/\\d+-2-\\d+/commit-\\d+/.*\\.liv")));
+            createLinkedIndex(cluster);
             createIndexWithChangePositions(cluster);
             createVersionedIndex(cluster, StoredCluster.VERSIONED_INDEX);
             createVersionedIndex(cluster, StoredCluster.DELETED_INDEX);
@@ -144,12 +145,37 @@ class StoredClusterWriter {
                 {"mappings": {"dynamic": false, "properties": {"title": {"type": "text"},
                   "views": {"type": "integer"}, "embedding": {"type": "knn_vector", "dimension": 2},
                   "variants": {"type": "nested", "properties": {"size": {"type": "keyword"}, "price": {"type": "integer"}}}}}}""");
-        waitForSecondGeneration(cluster, index, HOME);
+        waitForGeneration(cluster, index, HOME, 2);
         cluster.execute(HOME, "POST", "/" + index + "/_update/3", "{\"script\": \"ctx._source.views += 7\"}");
         waitFor("a commit with an update file")
                 .ignoreExceptionsInstanceOf(UncheckedIOException.class)
                 .until(() -> StoredCluster.listFiles(directory).stream()
                         .anyMatch(file -> file.toString().matches(".*/commit-\\d+/updates-.*")));
+    }
+
+    private static void createLinkedIndex(TestCluster cluster) throws IOException {
+        String index = StoredCluster.LINKED_INDEX;
+        cluster.createIndex(index, StoredCluster.FIRST_LAYOUT);
+        // A rebuild links files only if the changed field, "title", is a small part of the segment.
+        String source = "{\"title\": \"tables\", \"description\": \"" + "solid oak legs ".repeat(200) + "\"}";
+        for (int id = 0; id < StoredCluster.LINKED_COUNT; id++) {
+            cluster.execute(HOME, "PUT", "/" + index + "/_doc/" + id, source);
+        }
+        int generation = 1;
+        for (String analyzer : List.of("standard", "english")) {
+            cluster.execute(HOME, "POST", "/" + index + "/_rebuild", """
+                    {"mappings": {"dynamic": false, "properties": {
+                      "title": {"type": "text", "analyzer": "%s"}, "description": {"type": "text"}}}}""".formatted(analyzer));
+            waitForGeneration(cluster, index, HOME, ++generation);
+            cluster.verifyReplicas(index);
+        }
+        byte[] inexactPutRow = """
+                {"index": {"_id": "inexact", "if_max_seq_no": 1, "allow_recreate": true, "version": 12, "version_type": "external_gte", "_external_version": "10:inexact_put"}}
+                {}
+                """.getBytes(UTF_8);
+        RestRequest request = RestRequest.createBulk("/" + index + "/_bulk", inexactPutRow);
+        assertThat(cluster.getTarget(HOME).execute(request).requireJson().toString())
+                .contains("\"errors\":false");
     }
 
     private static void createIndexWithChangePositions(TestCluster cluster) throws IOException {
@@ -179,6 +205,12 @@ class StoredClusterWriter {
                 "stored-writer-regions", LocalClusterSpec.builder().regionCount(2))) {
             createCanary(cluster, ROLLED_BACK_INDEX, REMOTE_REGION);
             createCanary(cluster, INTERRUPTED_INDEX, HOME);
+            cluster.createIndex(StoredCluster.PAUSED_INDEX, StoredCluster.FIRST_LAYOUT);
+            cluster.execute(
+                    HOME,
+                    "POST",
+                    "/" + StoredCluster.PAUSED_INDEX + "/_rebuild",
+                    "{\"cutover\": \"manual\", \"regions\": [\"" + HOME + "\"]}");
             LocalCluster processes = cluster.getProcesses();
             processes.getTopology().listVotingRelays(REMOTE_REGION).forEach(processes::killNode);
             cluster.execute(HOME, "POST", "/" + ROLLED_BACK_INDEX + "/_rebuild/_rollback", "");
@@ -195,15 +227,15 @@ class StoredClusterWriter {
         cluster.createIndex(index, StoredCluster.FIRST_LAYOUT);
         cluster.execute(HOME, "POST", "/" + index + "/_rebuild", MANUAL_CUTOVER);
         cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_cutover?region=" + region, "");
-        waitForSecondGeneration(cluster, index, region);
+        waitForGeneration(cluster, index, region, 2);
     }
 
-    private static void waitForSecondGeneration(TestCluster cluster, String index, String region) {
+    private static void waitForGeneration(TestCluster cluster, String index, String region, int generation) {
         waitFor("the cutover of " + index)
                 .until(() -> cluster.execute(region, "GET", "/" + index + "/_count", "")
                                 .requiredAt("/_replication/generation")
                                 .asInt()
-                        == 2);
+                        == generation);
     }
 
     private static void sendWrites(TestCluster cluster, List<Write> writes) throws IOException {
