@@ -43,6 +43,31 @@ Two corrections came from reading the planner against 3 to 6 shards on 12 nodes:
 
 Each segment costs a search 15 to 20 µs, so an old shard is divided only into as many partitions as keep its nodes busy, with four threads each.
 
+## Measured
+From 3 to 6 shards with another analyzer for `description`, in alternating runs. **It has not run at the regional peak.**
+
+`pinned_region.py` on one idle machine with 32 cores: 12 index nodes of two cores, four copies, 1.8 million listings, 5,000 writes/s and 3,000 searches/s.
+The warm-up of 18 s was too short: the JIT compiler took 0.6 to 0.9 of each node's two cores, and the load ended 36 s into each rebuild.
+
+| | 0.5.0 | partitions |
+| --- | --- | --- |
+| The rebuild, s | 80.8, 65.7, 59.3 | 40.8, 40.0, 51.6 |
+| Search p99 before it, ms | 2,359, 399, 102 | 453, 176, 189 |
+| Search p99 during it, ms | 1,516, 249, 134 | 389, 233, 208 |
+| Refused searches | 102, 0, 0 | 326, 0, 0 |
+| Builds started, for 12 partitions | | 17, 14, 17 |
+
+In the second run, half of the partitions were built after 21 s and the last after 35, and the last replica was current 3.4 s later. So the slowest build decides, and the two to five
+repeats do not end it early. They begin after twice the median, and before a first result after twice an assumed 50 µs per document, which these cold JVMs exceeded.
+Next: repeat by a build's own rate of progress, and divide its range among the idle nodes.
+
+Three nodes with three copies of 240,000 listings, on four shared cores with cold JVMs:
+
+| | 0.5.0 | partitions |
+| --- | --- | --- |
+| CPU time of the class `background`, s | 44, 51, 42 | 29, 27, 32 |
+| Bytes that copies fetched, GB | 2.12, 2.38, 2.09 | 0.64, 0.64, 0.64 |
+
 ## The model
 `models/partitions.pml` holds with three records and two faults (13.7 million states), and with two replicas. It fails without any one of its eight rules.
 Its first version gave each builder a position of its own, and did not end within 200 s. A builder that pins any position covers more, in 311,000 states.
