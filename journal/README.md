@@ -180,6 +180,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [first-cluster-runs](first-cluster-runs.md) | 2 million listings on separate machines |
 | [twenty-million](twenty-million.md) | 20 million listings on separate machines |
 | [regional-peak](regional-peak.md) | One region at its peak search rate |
+| [targets](targets.md), [targets-0.4.0](targets-0.4.0.md) | The status of each speed target |
 | [performance-0.3.0](performance-0.3.0.md) | The figures of earlier releases |
 | [sizing-0.3.0](sizing-0.3.0.md) | Sizing with their costs |
 | [churn](churn.md) | An hour of writes and searches |

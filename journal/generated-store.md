@@ -65,3 +65,18 @@ It had about 70 bytes per listing, or 28 GB. Now nothing grows with the count of
   0.5.0 ignores the component and sends them. `models/backfill.pml` already lets a chunk omit a delete unless the shard needs tombstones. A backfill that resumes from a commit still gets them.
 - **`raft.max_retention_bytes` follows the disk.** A replacement of 40 minutes needs 22 GB of log, and the default was 16 GB, which in turn could fill a smaller disk.
   The default is now half of the free space plus the log's size, measured at each purge. The other half remains for compactions.
+
+## 20 million on one machine
+
+2027-01-10, on `e54b9662`, one run. One region of three nodes with all roles, 4 GB of heap and seven visible cores each, and one copy in 3 shards. Other work shared the machine, heavily during the load.
+
+| step | result |
+| --- | --- |
+| The load, by a rebuild from home | 655 s. The index had 16 GB, and a log node under 1 MB. |
+| 30,000 writes/s and 2,000 marketplace searches/s, for 30 s after 40 s | Every write was saved, in 11 and 69 ms at p50 and p99. No answer was wrong. **12% of the searches got 429,** in bursts, while the nodes used 14 cores in all. |
+| A local rebuild to 6 shards and `english`, under 30,000 writes/s and 2,000 standard searches/s | 189 s, of which the last 44 had no load. No request failed, and no check. The search p99 rose from 49 to 64 ms, and the lag p99.9 was 399 ms. The disk held 24 GB more at its peak, logs included. |
+| The marketplace searches again | 13% got 429, and writes paused once for 0.7 s. 69 other checks failed; see below. |
+
+**The rebuild used about one core per node.** A node with four roles gives builds 320 MB of its heap, and each thread needs 96 MB. Parts of a build have only one thread. A partition of 1.7 million listings took 34 to 58 s, and a node built one at a time.
+
+AB_RESULT
