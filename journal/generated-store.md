@@ -79,4 +79,7 @@ It had about 70 bytes per listing, or 28 GB. Now nothing grows with the count of
 
 **The rebuild used about one core per node.** A node with four roles gives builds 320 MB of its heap, and each thread needs 96 MB. Parts of a build have only one thread. A partition of 1.7 million listings took 34 to 58 s, and a node built one at a time.
 
-AB_RESULT
+**The 69 checks.** Their messages were not kept. The same sequence with 3 million loaded listings failed only `hit_query`, 28 times, and 20 times with 0.5.0.
+The marketplace mix searches the description, and `bench` does not know that the rebuild has made its analyzer stem.
+
+The refusals led to [a comparison with 0.5.0](node-resources.md#a-regression-near-saturation).

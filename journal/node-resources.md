@@ -116,3 +116,18 @@ whole-cluster simulation it also fails inside a blocking task. It found no viola
 - Up to eight reads per worker are never shed. Reads of 10 ms therefore wait up to 80 ms.
 - The gateway's limit on calls to a node ignores their cost. Its own threads are neither scheduled nor simulated.
 - Simulated writes use no modelled core, and a simulated pool has no size.
+
+## A regression near saturation
+
+2027-01-10. **Cold nodes that share nearly saturated cores refuse more searches than in 0.5.0.** Both versions ran at the same time, on 14 cores each, and then with the cores swapped.
+Each had three nodes with all roles, 3 million listings in one copy of 3 shards, 15,000 writes/s and 3,000 marketplace searches/s, for 25 s after 30 s. With the generator, each used about 13 cores.
+
+| | 0.5.0 | `e54b9662` |
+| --- | --- | --- |
+| Answered searches/s | 2,769; 3,018 | 1,937; 2,801 |
+| Refused | 8%; none | 36%; 7% |
+| Search p50 and p99, ms | 127 and 455; 34 and 186 | 60 and 381; 36 and 291 |
+| Acknowledgement p50, ms | 113; 68 | 63; 31 |
+
+The cause is not known. The guesses are the limit of 50 ms instead of 200, which a wait for the operating system's scheduler also exceeds, and that with one copy a node's refusal wastes the other two nodes' work.
+The shorter ticks and the compilation of more code were not excluded.
