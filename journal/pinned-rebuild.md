@@ -80,3 +80,7 @@ A cluster with a node of 0.5.0 rebuilds from home, because the scan of a replica
 The leader refuses a start by the size of the old shards, which is only an estimate: a rebuild that drops fields may be the way to free a disk. So `ignore_disk_space` overrides it.
 It counts only the new replicas. With the partitions that a node builds for others, 12 nodes and four copies need up to 1.35 times as much (calculated), but those
 are deleted once they are fetched. A node checks each build and fetch before it begins, and waits instead of filling the disk.
+
+## A drain during a pause
+Simulation seed 914 of `141fa9ce` never drained a node. Its replica of a paused rebuild had moved, and a moved replica stays until its new holders have the shard, which they do not restore during a pause.
+Such a replica is now deleted at once, and its work may be repeated after the pause. Copying it instead would not help one that is unfinished. Only that seed has tested the fix.

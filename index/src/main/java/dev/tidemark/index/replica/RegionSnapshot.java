@@ -216,6 +216,11 @@ final class RegionSnapshot {
      * reports are older than the view's point, so they are compared with {@code recentPointSeqNo}.
      */
     boolean awaitsNewHolders(ShardId shard, long recentPointSeqNo) {
+        // The new holders of a paused rebuild restore nothing, so waiting for them would block a drain until it
+        // resumes.
+        if (isRebuildPaused(shard)) {
+            return false;
+        }
         Map<String, ReplicaStatus> peers = findPeers(shard);
         return listPlacedNodes(shard).stream()
                 .map(peers::get)
