@@ -33,7 +33,7 @@ The three seeds that violated I8 were errors of the checker, which [a second rea
 - `bin/test --quick` exists. Its only whole run took 15 minutes on four busy cores, so five minutes on eight are not shown.
 - `BatchJobSimulationTest` [passes only by its seed](admission-classes.md#the-controller-on-other-seeds), and one of its limits has no margin. Any change of timing can make it fail.
 - `ReplicatedLogTest.handsOverWhileAReadOfItsStateHangs` failed once at a load of 200 on 32 cores. The cause is not known.
-- No second reader has judged the last changes of `StoredClusterIT`, `ShardEquivalenceTest` and `TextOperatorTest`.
+- No second reader has judged the last changes of `ResponseComparison`, `StoredClusterIT`, `ShardEquivalenceTest` and `TextOperatorTest`.
 - 34 scripts are ported. Of the nine classes that account for memory, eight remain as rules on top of one account. No tester has tried `NodeResources` or the search operators on real processes.
 
 ## Next, in order

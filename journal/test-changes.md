@@ -1233,3 +1233,8 @@ Neither checker tells a lost shard from a late one, and the new one has that gap
 
 The same reader then read the changes of the search path. It found that a linked segment keeps the id of the old generation's segment, which two caches took for unique ([bug 2000](bugs/2000-linked-segment-shares-caches.md)).
 It found no other wrong answer, also in 14,400 random searches, each repeated on three threads, with deep queries, rescoring, long lists of terms, cached aggregations and expired ticks. Nested fields, collapsing and mixed versions were only read.
+
+## A new key in the comparison with OpenSearch
+
+A `PUT _mapping` that starts a rebuild now returns `rebuild_generation`, which OpenSearch lacks, and `OpenSearchDifferentialIT` reported that six times.
+`ResponseComparison` accepts that key only beside `acknowledged`, and only with a generation above 1. No second reader has judged this change.

@@ -26,6 +26,11 @@ public final class ResponseComparison {
             Set<String> keys = new TreeSet<>(expected.propertyNames());
             keys.addAll(actual.propertyNames());
             keys.removeAll(IGNORED_KEYS);
+            // Tidemark adds this to the acknowledgement of a mapping that starts a rebuild.
+            if (expected.has("acknowledged")
+                    && actual.path("rebuild_generation").asInt(0) > 1) {
+                keys.remove("rebuild_generation");
+            }
             return keys.stream()
                     .flatMap(key -> findDifference(path + "." + key, expected.path(key), actual.path(key)).stream())
                     .findFirst();
