@@ -1238,3 +1238,7 @@ It found no other wrong answer, also in 14,400 random searches, each repeated on
 
 A `PUT _mapping` that starts a rebuild now returns `rebuild_generation`, which OpenSearch lacks, and `OpenSearchDifferentialIT` reported that six times.
 `ResponseComparison` accepts that key only beside `acknowledged`, and only with a generation above 1. No second reader has judged this change.
+
+## A sampled credit
+
+`AccessPathsTest.buildsOnlyThePathsThatSearchesPayFor` failed once. It added a credit of 1,000,000 ns, which `PathHandle` records as 2²⁰ with a probability of 95.4%, and otherwise drops. It now adds 2²⁰. No second reader has judged this change.

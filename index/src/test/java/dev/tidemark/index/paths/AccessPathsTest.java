@@ -110,7 +110,8 @@ class AccessPathsTest {
         manager.addCredits(List.of(new PathCredit(1, BY_BRAND, ROW_COUNT), new PathCredit(2, BY_BRAND, 1e12)));
         assertThat(findVersion(tick).findGroupedCopy("brand")).isNull();
 
-        getHandle(tick).addCredit(BY_BRAND, 1_000_000);
+        // A smaller credit is sampled at random.
+        getHandle(tick).addCredit(BY_BRAND, 1 << 20);
         advanceSeconds(1);
         assertThat(findVersion(tick).findGroupedCopy("brand")).isNotNull();
         assertThat(findVersion(openSegment(1, 2).getTick()).findGroupedCopy("brand"))
